@@ -11,6 +11,15 @@ for stage in "$@"; do
   fi
 done
 
+# The limit is MIN_FREE_BYTES of tests/cluster/support/disk_space.py.
+warn_of_low_disk_space() {
+  local directory=${TMPDIR:-/tmp} free_gib
+  free_gib=$(($(df --output=avail --block-size=1M "$directory" | tail --lines=1) / 1024))
+  ((free_gib >= 10)) || print_step "Warning: $directory has only $free_gib GiB free." \
+    "Below 10 GiB the cluster tests run one at a time, and below 7 GiB some fail."
+}
+
+warn_of_low_disk_space
 scripts/install-dependencies.sh
 scripts/unpack-scikit-image.sh
 scripts/create-conda-environments.sh
@@ -21,6 +30,7 @@ stages=("$@")
 ((${#stages[@]} > 0)) || stages=(release asan tsan gcc lint)
 has_failed=false
 for phase in compute cluster; do
+  [[ $phase != cluster ]] || warn_of_low_disk_space
   print_step "Running the $phase steps of scripts/test.ninja, with their output in build/logs"
   NINJA_STATUS='[%f/%t, %e s] ' \
     ninja -f scripts/test.ninja -k 0 -j "$(get_job_count 8 16)" "${stages[@]/%/-$phase}" ||

@@ -5,9 +5,11 @@ import faulthandler
 import itertools
 import os
 import sys
+from pathlib import Path
 
 import pytest
 
+from support.disk_space import empty_directory, wait_for_disk_space
 from support.manual_daemons import ManualDaemons
 from support.ports import reserve_port
 from support.slurm import IsolatedSlurmCluster
@@ -16,16 +18,20 @@ from support.store import Store
 # Parts of the ids of the longest tests, by decreasing duration.
 LONG_TESTS = [
     "million_entries",
+    "@",  # The members of an `xdist_group` run one after another.
     "main_job",
     "test_faults",
     "tomography",
     "TestNodeFault",
     "promises",
+    "test_mount_on_an_old_kernel",
     "test_storms",
     "test_differential",
 ]
 
 TIMEOUT_GRACE_SECONDS = 120
+HAS_FAILED = pytest.StashKey[bool]()
+TEMPORARY_DIRECTORY = pytest.StashKey[Path]()
 
 
 @pytest.hookimpl(trylast=True)
@@ -42,6 +48,29 @@ def pytest_timeout_set_timer(settings):
 
 def pytest_timeout_cancel_timer():
     faulthandler.cancel_dump_traceback_later()
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """Runs before the test's timeout starts. Each xdist worker has a subdirectory of the run's."""
+    is_worker = hasattr(item.config, "workerinput")
+    with (wait_for_disk_space(Path(item.config.option.basetemp).parent) if is_worker
+          else contextlib.nullcontext()):
+        yield
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """Limits `xfail` to the test's body, and empties `tmp_path` unless the test has failed."""
+    report = (yield).get_result()
+    if call.when != "call" and call.excinfo and hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        del report.wasxfail
+    item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
+    if call.when == "setup" and "tmp_path" in item.funcargs:
+        item.stash[TEMPORARY_DIRECTORY] = item.funcargs["tmp_path"]
+    if call.when == "teardown" and TEMPORARY_DIRECTORY in item.stash and not item.stash[HAS_FAILED]:
+        empty_directory(item.stash[TEMPORARY_DIRECTORY])
 
 
 @pytest.fixture

@@ -18,6 +18,7 @@ SILENT_FAULTS = [Cluster.power_off_node, Cluster.pause_node]
 HOST_MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
+@pytest.mark.xdist_group("large_disk")  # Each case needs over 5 GiB of disk space.
 @pytest.mark.parametrize("inject_fault", SILENT_FAULTS)
 def test_fault_with_ssd_at_85_percent_of_the_memory(start_cluster, inject_fault):
     cluster = start_cluster(node_count=5, memory_bytes=512 * MIB, disk_bytes=1536 * MIB,

@@ -84,6 +84,7 @@ def run_installed_job(prefix, work_directory, monkeypatch):
         run_main_job(store, work_directory, worker_prefix=preload_check, prefix=command_prefix)
 
 
+@pytest.mark.xdist_group("main_job")
 def test_moved_tarball_runs_main_job(work_directory, monkeypatch):
     run_command("tar", "-xf", build_package("TGZ", work_directory), cwd=work_directory)
     (prefix,) = work_directory.glob("mayfly-*")
@@ -102,6 +103,7 @@ def test_moved_tarball_runs_main_job(work_directory, monkeypatch):
     run_installed_job(prefix, work_directory, monkeypatch)
 
 
+@pytest.mark.xdist_group("main_job")
 def test_debian_package_runs_main_job(work_directory, monkeypatch):
     package = build_package("DEB", work_directory)
     dependencies = run_command("dpkg-deb", "--field", package, "Depends").split(",")
@@ -115,6 +117,7 @@ def test_debian_package_runs_main_job(work_directory, monkeypatch):
 
 @pytest.mark.skipif(not (REPOSITORY_DIRECTORY / ".git").exists(), reason="not a git checkout")
 @pytest.mark.timeout(1800)  # Uncommitted changes to a header make ccache miss.
+@pytest.mark.xdist_group("large_disk")
 def test_build_from_git_url_runs_main_job(work_directory, monkeypatch):
     prefix = work_directory / "prefix"
     with tempfile.TemporaryDirectory() as clone:

@@ -15,7 +15,7 @@ from support.slurm import SlurmCluster
 from support.store import Store
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
-# One worker runs them in turn, since each needs about 3 GB of disk space.
+# One worker runs them in turn, since each needs over 6 GiB of disk space.
 pytestmark = pytest.mark.xdist_group("main_job")
 
 

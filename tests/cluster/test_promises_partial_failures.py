@@ -24,7 +24,10 @@ OPERATION_COUNT = 50
 
 
 class Load:
-    """Data beyond RAM and four mixes, of which two use the preload library."""
+    """Data beyond RAM and four mixes, of which two use the preload library.
+
+    It needs 2.6 GiB of disk space, so its tests form two `xdist_group`s.
+    """
 
     def __init__(self, cluster):
         self.cluster = cluster
@@ -70,6 +73,7 @@ DISK_FAULTS = {
 }
 
 
+@pytest.mark.xdist_group("load_1")
 @pytest.mark.parametrize("fault", DISK_FAULTS)
 def test_crash_after_an_unusable_disk(cluster, fault):
     load = Load(cluster)
@@ -80,6 +84,7 @@ def test_crash_after_an_unusable_disk(cluster, fault):
     assert cluster.read_evicted_ranks() == [CRASHED_RANK]
 
 
+@pytest.mark.xdist_group("load_2")
 def test_crash_after_a_full_disk(cluster):
     load = Load(cluster)
     node = get_faulty_node(cluster)
@@ -109,6 +114,7 @@ LINK_FAULTS = {
 }
 
 
+@pytest.mark.xdist_group("load_2")
 @pytest.mark.parametrize("fault", LINK_FAULTS)
 def test_crash_while_a_link_is_degraded(cluster, fault):
     load = Load(cluster)
@@ -121,6 +127,7 @@ def test_crash_while_a_link_is_degraded(cluster, fault):
     assert cluster.read_evicted_ranks() == [FAULTY_RANK, CRASHED_RANK]
 
 
+@pytest.mark.xdist_group("load_2")
 def test_crash_while_a_node_is_100_times_slower(cluster):
     """The node may stay or be evicted. The other nodes must make progress in both cases."""
     load = Load(cluster)

@@ -67,6 +67,7 @@ def create_entries(client_index, client_count):
 
 @pytest.mark.parametrize("store_options", [["--memory", "1G"]], ids=["large"])
 @pytest.mark.parametrize("client_layout", ["preload"])  # One layout, since each takes minutes.
+@pytest.mark.timeout(1800)  # It takes 420 s beside the other tests.
 def test_directory_of_a_million_entries(clients):
     call_concurrently(clients, create_entries, len(clients))
     indices = sorted(map(int, clients[0].call(os.listdir)))
