@@ -36,7 +36,6 @@ Independent testers (models) had seen these once, or only reasoned about them.
 
 Independent testers (models) saw these once, or read them in the source. None has a reproducer.
 
-- A `mkdir` gave `ESTALE` among concurrent renames of directories.
 - A `fence-*` directory remained in an archive on NFS after an eviction.
 - A lock's fence outlasted its owner's `close` by 2.5 s during a second fault, and gave `EIO`.
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.

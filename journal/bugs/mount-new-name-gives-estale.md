@@ -5,7 +5,8 @@ State: fixed
 - **Found by:** an independent tester (a model).
 - **Symptom:** 6 of 6 cases.
 - **Cause:** the check for two winners of a `rename` also refused the kernel's single retry.
-- **Fix:** it refuses twice only if `/proc` shows a `rename` with another source.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_new_name_is_usable_after_a_lookup_of_the_old_one`.
+- **Fix:** it refuses twice only if `/proc` shows a `rename` with another source. That check was
+  [later replaced](mount-rename-to-outdated-name-has-two-winners.md).
+- **Test:** `tests/cluster/test_rename_races.py::test_new_name_is_usable_after_a_lookup_of_the_old_one`.
 - **Cost:** where `/proc` hides the call, a `rename` whose target the kernel has cached can have two winners
   without the preload library (not observed).

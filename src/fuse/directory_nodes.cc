@@ -30,6 +30,8 @@ FileId DirectoryNodes::get_file_id(uint64_t node) const {
   return found == nodes_.end() ? FileId{node} : found->second.file;
 }
 
+bool DirectoryNodes::is_placeholder(FileId file) { return is_alias(file.value); }
+
 FileId DirectoryNodes::get_parent_id(uint64_t node) const {
   std::unique_lock lock(mutex_);
   const auto found = nodes_.find(node);
@@ -39,13 +41,14 @@ FileId DirectoryNodes::get_parent_id(uint64_t node) const {
   return get_file_id(parent_node);
 }
 
-uint64_t DirectoryNodes::add_reference(KernelEntry entry, const Attributes& file) {
+uint64_t DirectoryNodes::add_reference(KernelEntry entry, const Attributes& file,
+                                       bool needs_alias) {
   const std::lock_guard lock(mutex_);
   if (file.type != FileType::kDirectory) {
     nodes_by_entry_.erase(entry);
-    return file.id.value;
+    return needs_alias ? kFirstAlias + alias_serial_++ : file.id.value;
   }
-  const uint64_t node = select_node(entry, file.id);
+  const uint64_t node = select_node(entry, file.id, needs_alias);
   if (nodes_.size() >= max_node_count_ && !nodes_.contains(node)) {
     absl::erase_if(nodes_,
                    [](const auto& row) { return !is_alias(row.first) && !row.second.is_dead; });
@@ -93,13 +96,14 @@ void DirectoryNodes::move_entry(KernelEntry source, KernelEntry target) {
   if (moved) link_node(moved.mapped(), target);
 }
 
-uint64_t DirectoryNodes::select_node(KernelEntry entry, FileId directory) {
+uint64_t DirectoryNodes::select_node(KernelEntry entry, FileId directory, bool needs_alias) {
   const auto named = nodes_by_entry_.find(entry);
   if (named != nodes_by_entry_.end() && nodes_.at(named->second).file == directory) {
     return named->second;
   }
   const auto known = nodes_.find(directory.value);
-  if (known != nodes_.end() && known->second.is_dead) return kFirstAlias + alias_serial_++;
+  if (needs_alias || (known != nodes_.end() && known->second.is_dead))
+    return kFirstAlias + alias_serial_++;
   const bool has_moved =
       known != nodes_.end() && known->second.entry.parent_node != entry.parent_node;
   return has_moved && alias_count_ < max_node_count_ / 2 ? kFirstAlias + alias_serial_++

@@ -33,6 +33,9 @@ struct KernelEntry {
 /// during any rename between directories, and with ELOOP if the kernel's tree is outdated. So a
 /// directory that has moved without the kernel gets an *alias*: a new node id for the same file.
 /// So does one that the kernel takes for removed, because it has had the name that a call removed.
+///
+/// The alias of any other file is a *placeholder*. It only makes the kernel send a RENAME, which
+/// has names and no node. Requests for it are refused, so it needs no row in the table.
 class DirectoryNodes {
  public:
   /// When `memory_bytes` are used, the table forgets where the kernel has its directories.
@@ -40,11 +43,15 @@ class DirectoryNodes {
 
   FileId get_file_id(uint64_t node) const;
 
+  /// Returns whether `file`, a result of `get_file_id`, stands for a placeholder.
+  static bool is_placeholder(FileId file);
+
   /// Returns the directory in which the kernel has `node`, or the root if the table does not know.
   FileId get_parent_id(uint64_t node) const;
 
   /// Returns the node id for a reply that `entry` is `file`, and counts the kernel's reference.
-  uint64_t add_reference(KernelEntry entry, const Attributes& file);
+  /// With `needs_alias`, it differs from the id that the kernel has for the file's other entries.
+  uint64_t add_reference(KernelEntry entry, const Attributes& file, bool needs_alias = false);
   void remove_references(uint64_t node, uint64_t count);
 
   /// Returns the directory that the kernel has as `entry`, if the table knows one.
@@ -62,7 +69,7 @@ class DirectoryNodes {
     bool is_dead = false;  ///< The kernel's inode has S_DEAD.
   };
 
-  uint64_t select_node(KernelEntry entry, FileId directory);
+  uint64_t select_node(KernelEntry entry, FileId directory, bool needs_alias);
   void mark_dead(KernelEntry entry);
   void link_node(uint64_t node, KernelEntry entry);
   void unlink_node(uint64_t node);

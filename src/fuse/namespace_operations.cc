@@ -38,8 +38,9 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
       translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
-  CO_RETURN_IF_ERROR(co_await resolver_.check_moved_file(caller, directory, name, attributes));
-  co_return EntryReply{attributes};
+  const bool needs_alias =
+      co_await resolver_.get_moved_files().is_rename_overtaken(caller, attributes);
+  co_return EntryReply{.attributes = attributes, .needs_alias = needs_alias};
 }
 
 Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, FileId file) {

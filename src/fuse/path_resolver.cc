@@ -1,7 +1,6 @@
 #include "fuse/path_resolver.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <tuple>
 
 namespace mayfly {
@@ -12,7 +11,8 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
   while (true) {
     Result<Attributes> attributes = co_await file_system_.look_up_for_opening(directory, name);
     if (attributes) retained_attributes_.record_attributes(*attributes);
-    if (!attributes) forget_last_lookup(caller);
+    moved_files_.record_lookup(caller, {directory, name},
+                               attributes ? std::optional(attributes->id) : std::nullopt);
     if (!attributes || !should_pin) co_return attributes;
     if (caller.thread == 0) {
       // Most of these lookups need no pin, so no other error may fail them.
@@ -25,43 +25,6 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
     record_retry(caller, *std::move(pinned));
     co_return attributes;
   }
-}
-
-Task<Status> PathResolver::check_moved_file(Caller caller, FileId directory, std::string name,
-                                            Attributes attributes) {
-  constexpr size_t kMaxThreadCount = 4096;
-  auto previous = last_lookups_.extract(caller.thread);
-  if (previous && previous.mapped().file == attributes.id &&
-      (previous.mapped().directory != directory || previous.mapped().name != name)) {
-    Lookup& lookup = previous.mapped();
-    const auto source = co_await file_system_.look_up_for_opening(lookup.directory, lookup.name);
-    // If the kernel had the name cached, it sends a second lookup before it repeats the call. If
-    // not, the second lookup belongs to the repeated call, which would fail with ESTALE.
-    bool should_refuse = !source || source->id != attributes.id;
-    if (should_refuse && lookup.was_refused)
-      should_refuse = co_await is_rename_target(caller, directory, name);
-    if (should_refuse) {
-      if (!std::exchange(lookup.was_refused, true)) last_lookups_.insert(std::move(previous));
-      co_return Error{kRepeatCall};
-    }
-  }
-  if (last_lookups_.size() >= kMaxThreadCount) last_lookups_.clear();
-  if (caller.thread != 0)
-    last_lookups_[caller.thread] = {directory, std::move(name), attributes.id};
-  co_return {};
-}
-
-/// Returns whether `caller` is in a `rename` whose repetition would not start with this lookup.
-Task<bool> PathResolver::is_rename_target(Caller caller, FileId directory, std::string name) {
-  if (!find_rename_source_) co_return false;
-  const std::optional<std::string> source = co_await find_rename_source_(caller.thread);
-  if (!source) co_return false;
-  const std::filesystem::path path = std::filesystem::path(*source).lexically_normal();
-  // A path enters the mount at its root, unless it starts inside.
-  const auto first = std::ranges::find_if(path, [&](const std::filesystem::path& component) {
-    return directory == kRootDirectory ? component == name : component != "..";
-  });
-  co_return first == path.end() || *first != name;
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {
@@ -95,6 +58,7 @@ Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) 
 }
 
 int PathResolver::begin_retry(Caller caller) {
+  moved_files_.forget_lookups(caller);
   if (caller.thread == 0) {
     hidden_retry_deadline_ = executor_.get_time() + kRetryTimeout;
     return ESTALE;

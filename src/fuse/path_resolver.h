@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
@@ -8,6 +7,7 @@
 
 #include "fs/file_system.h"
 #include "fuse/caller.h"
+#include "fuse/moved_files.h"
 #include "fuse/retained_attributes.h"
 
 namespace mayfly {
@@ -29,13 +29,14 @@ class PathResolver {
   /// Bounds the pins of the threads with the id 0. The least recently used one ends first.
   static constexpr size_t kMaxHiddenPinCount = 1024;
 
-  /// Returns the old path, if `thread` is known to be in a `rename`.
-  using RenameQuery = std::function<Task<std::optional<std::string>>(pid_t thread)>;
-
-  PathResolver(Executor& executor, FileSystem& file_system, RenameQuery find_rename_source = {})
+  PathResolver(
+      Executor& executor, FileSystem& file_system,
+      MovedFiles::RenameQuery is_renaming = [](pid_t) -> Task<std::optional<bool>> {
+        co_return std::nullopt;
+      })
       : executor_(executor),
         file_system_(file_system),
-        find_rename_source_(std::move(find_rename_source)) {}
+        moved_files_(file_system, std::move(is_renaming)) {}
 
   /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);
@@ -66,25 +67,9 @@ class PathResolver {
   void finish_request(Caller caller);
 
   RetainedAttributes& get_retained_attributes() { return retained_attributes_; }
-
-  /// Stands for an ESTALE that begins no retry.
-  static constexpr int kRepeatCall = ERESTART;
-
-  /// Follows a successful lookup. Fails with `kRepeatCall` if the caller's previous request found
-  /// the same file under a name that it has lost since. If those are the two lookups of a `rename`,
-  /// the kernel would take the names for hard links, and report success without a request.
-  Task<Status> check_moved_file(Caller caller, FileId directory, std::string name,
-                                Attributes attributes);
-  void forget_last_lookup(Caller caller) { last_lookups_.erase(caller.thread); }
+  MovedFiles& get_moved_files() { return moved_files_; }
 
  private:
-  struct Lookup {
-    FileId directory;
-    std::string name;
-    FileId file;
-    bool was_refused = false;
-  };
-
   struct PinnedInode {
     Attributes attributes;
     std::string symlink_target;
@@ -106,7 +91,6 @@ class PathResolver {
 
   Task<Status> pin_for_hidden_callers(Attributes attributes);
   void remove_hidden_pin(FileId file);
-  Task<bool> is_rename_target(Caller caller, FileId directory, std::string name);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
   Task<> close_handle(FileHandle handle);
   void record_retry(Caller caller, PinnedInode pinned);
@@ -114,11 +98,10 @@ class PathResolver {
 
   Executor& executor_;
   FileSystem& file_system_;
-  RenameQuery find_rename_source_;
+  MovedFiles moved_files_;
   absl::flat_hash_map<pid_t, Retry> retries_;
   absl::flat_hash_map<FileId, HiddenPin> hidden_pins_;
   TimePoint hidden_retry_deadline_;
-  absl::flat_hash_map<pid_t, Lookup> last_lookups_;
   RetainedAttributes retained_attributes_;
 };
 

@@ -14,7 +14,8 @@ namespace mayfly {
 
 struct EntryReply {
   Attributes attributes;
-  uint64_t node = 0;  ///< See `DirectoryNodes`.
+  uint64_t node = 0;         ///< See `DirectoryNodes`.
+  bool needs_alias = false;  ///< See `MovedFiles`.
 };
 
 struct SymlinkReply {

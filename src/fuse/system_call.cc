@@ -169,15 +169,10 @@ bool is_descriptor_of(pid_t thread, int descriptor, FileId file) {
          status.stx_ino == get_inode_number(file);
 }
 
-std::optional<std::string> find_rename_source(pid_t thread) {
+std::optional<bool> is_renaming(pid_t thread) {
   const std::optional<SystemCall> call = find_system_call(thread, kSynchronousAttemptCount);
-  if (!call || !is_one_of(call->number, {SYS_rename, SYS_renameat, SYS_renameat2}))
-    return std::nullopt;
-  std::array<char, PATH_MAX + 1> path = {};
-  const AddressRange address = {call->arguments[call->number == SYS_rename ? 0 : 1], PATH_MAX};
-  if (read_thread_memory(thread, {&address, 1}, std::as_writable_bytes(std::span(path))) == 0)
-    return std::nullopt;
-  return path.data();
+  if (!call) return std::nullopt;
+  return is_one_of(call->number, {SYS_rename, SYS_renameat, SYS_renameat2});
 }
 
 }  // namespace mayfly

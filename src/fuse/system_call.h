@@ -73,7 +73,7 @@ std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall&
 
 bool is_descriptor_of(pid_t thread, int descriptor, FileId file);
 
-/// Returns the old path, if `thread` is blocked in a call of the `rename` family.
-std::optional<std::string> find_rename_source(pid_t thread);
+/// Returns whether `thread` is blocked in a call of the `rename` family, if /proc shows its call.
+std::optional<bool> is_renaming(pid_t thread);
 
 }  // namespace mayfly

@@ -12,6 +12,7 @@ from support.client import Client
 from support.posix import (CACHE_MODES, KERNEL_VERSION, MIB, RWF_NOAPPEND, make_unreadable,
                            map_beyond_end, map_file, open_descriptor, run_in_parallel,
                            transfer_asynchronously, transfer_with_io_uring)
+from support.renames import TASK_COUNT, claim_tasks, create_tasks
 from support.store import Store, wait_for_exit
 from support.system import BIN_DIRECTORY, PRELOAD_PREFIX
 
@@ -214,3 +215,10 @@ def test_hidden_open_of_a_path_that_is_being_replaced_succeeds(paths):
 
     run_in_parallel(replace_or_read, range(5))
     assert errors == []
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="The lookups of all threads outside the PID namespace have the id 0")
+def test_one_of_concurrent_hidden_renames_succeeds(directories):
+    create_tasks(directories[0], "/", Path.touch)
+    assert claim_tasks(directories, "/") == list(range(TASK_COUNT))

@@ -9,9 +9,7 @@ import os
 import random
 import resource
 import struct
-import threading
 import time
-from pathlib import Path
 
 import pytest
 
@@ -280,28 +278,6 @@ def test_link_succeeds_while_another_name_is_removed(directories, paths):
             link_and_unlink("b")
 
 
-@pytest.mark.sanitizer
-@pytest.mark.parametrize("separator", ["/", "-"], ids=["other_directory", "same_directory"])
-@pytest.mark.parametrize("create_task", [Path.touch, Path.mkdir])
-def test_one_of_concurrent_equal_renames_succeeds(directories, separator, create_task):
-    def claim_tasks(directory):
-        indexes = []
-        for index in range(200):
-            barrier.wait(120)
-            time.sleep(random.random() * 0.001)
-            with contextlib.suppress(FileNotFoundError):
-                os.rename(*(f"{directory}/{state}{separator}{index}" for state in ("old", "new")))
-                indexes.append(index)
-        return indexes
-
-    barrier = threading.Barrier(len(directories))
-    for state in ("old", "new"):
-        (directories[0] / state).mkdir()
-    for index in range(200):
-        create_task(directories[0] / f"old{separator}{index}")
-    assert sorted(sum(run_in_parallel(claim_tasks, directories), [])) == list(range(200))
-
-
 @pytest.mark.parametrize("remove_target", [
     lambda parent: os.rename(parent / "new", parent / "out"),
     lambda parent: os.rmdir(parent / "out"),
@@ -327,17 +303,6 @@ def test_directory_is_listed_after_its_move_beside_a_removal(directories, remove
         with open_descriptor(local / "out", os.O_RDONLY) as holder:
             run_in_parallel(lambda step: step(), [remove_locally, move_remotely])
             assert os.listdir(local / "old") == os.listdir(holder) == ["child"]
-
-
-@pytest.mark.parametrize("use_name", [os.stat, lambda name: os.rename(name, "last")],
-                         ids=["stat", "rename"])
-def test_new_name_is_usable_after_a_lookup_of_the_old_one(directories, monkeypatch, use_name):
-    (directories[1] / "old").touch()
-    monkeypatch.chdir(directories[0])
-    with pytest.raises(FileExistsError):
-        os.mkdir("old")
-    (directories[1] / "old").rename(directories[1] / "new")
-    use_name("new")
 
 
 def test_reads_continue_while_a_process_with_many_open_files_exits(directories, open_file):

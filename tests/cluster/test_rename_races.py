@@ -1,0 +1,63 @@
+"""Calls whose lookups race with another node's `rename`."""
+
+import errno
+import os
+import random
+from pathlib import Path
+
+import pytest
+
+from support.posix import run_in_parallel
+from support.renames import TASK_COUNT, claim_tasks, create_tasks
+
+pytest_plugins = ["posix_fixtures"]
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("separator", ["/", "-"], ids=["other_directory", "same_directory"])
+@pytest.mark.parametrize("create_task", [Path.touch, Path.mkdir])
+def test_one_of_concurrent_equal_renames_succeeds(directories, separator, create_task):
+    create_tasks(directories[0], separator, create_task)
+    assert claim_tasks(directories, separator) == list(range(TASK_COUNT))
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["removed", "replaced"])
+def test_one_of_concurrent_renames_to_an_outdated_name_succeeds(directories, is_replaced):
+    create_tasks(directories[0], "/", Path.touch)
+    for index in range(TASK_COUNT):
+        targets = [directory / f"new/{index}" for directory in directories]
+        targets[0].touch()
+        for target in targets[1:]:
+            target.stat()
+        targets[0].unlink()
+        if is_replaced:
+            targets[0].touch()
+    assert claim_tasks(directories, "/") == list(range(TASK_COUNT))
+
+
+def test_calls_on_names_that_are_being_renamed_give_no_estale(directories):
+    def collect_errors(directory):
+        codes = set()
+        for _ in range(2500):
+            source, target = (directory / name for name in random.sample("abc", 2))
+            try:
+                random.choice(calls)(source, target)
+            except OSError as error:
+                codes.add(error.errno)
+        return codes
+
+    calls = [os.rename, os.rename, os.link, os.link, lambda path, _: path.unlink(),
+             lambda path, _: os.close(os.open(path, os.O_CREAT | os.O_WRONLY))]
+    codes = set().union(*run_in_parallel(collect_errors, 2 * directories))
+    assert codes <= {errno.ENOENT, errno.EEXIST}
+
+
+@pytest.mark.parametrize("use_name", [os.stat, lambda name: os.rename(name, "last")],
+                         ids=["stat", "rename"])
+def test_new_name_is_usable_after_a_lookup_of_the_old_one(directories, monkeypatch, use_name):
+    (directories[1] / "old").touch()
+    monkeypatch.chdir(directories[0])
+    with pytest.raises(FileExistsError):
+        os.mkdir("old")
+    (directories[1] / "old").rename(directories[1] / "new")
+    use_name("new")
