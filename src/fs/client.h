@@ -50,6 +50,8 @@ struct Client {
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
   uint32_t directory_publisher_count = 0;
+  uint64_t last_change_id = 0;
+  absl::flat_hash_set<uint64_t> awaited_changes;  ///< See `IsChangeAwaited`.
 };
 
 /// When an operation gives up.
@@ -79,6 +81,21 @@ Task<Status> run_detached(Task<Status> task, Deadline deadline);
 
 /// As `run_detached`, but does not wait for a store that has become read-only either.
 Task<Status> run_detached_mutation(Client& client, Task<Status> task, Deadline deadline);
+
+/// Makes one attempt of `request`, a `RenameEntry` or `LinkFile`, with `send_request`. That has no
+/// deadline, because its guards of the directories must last until the outcome is known.
+template <typename Request>
+Task<Status> run_awaited_change(Client& client,
+                                Task<Status> (*send_request)(Client&, Request, RequestScope),
+                                Request request, RequestScope scope) {
+  request.change_id = ++client.last_change_id;
+  client.awaited_changes.insert(request.change_id);
+  const Status status = co_await run_detached_mutation(
+      client, send_request(client, request, {.lease = scope.lease, .is_refusable = true}),
+      scope.deadline);
+  client.awaited_changes.erase(request.change_id);
+  co_return status;
+}
 
 /// Adapts a task whose failure needs no handling for `Executor::spawn`.
 Task<> discard_status(Task<Status> task);

@@ -89,6 +89,11 @@ void start_client(Client& client) {
       [&client](CallContext&, ReportProgress request) {
         return serve_report_progress(client, request);
       });
+  client.node.endpoint.handle_calls<IsChangeAwaited>(
+      [&client](CallContext&, IsChangeAwaited request) -> Task<Result<bool>> {
+        co_return request.lease == client.node.membership.get_lease_id() &&
+            client.awaited_changes.contains(request.change_id);
+      });
   client.node.endpoint.handle_calls<RestoreHolds>(
       [&client](CallContext& call, RestoreHolds request) {
         return serve_restore_holds(client, call.sender, request);

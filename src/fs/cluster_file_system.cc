@@ -493,9 +493,7 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> run_rename(RenameEntry rename) {
     const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
-      return run_detached_mutation(
-          client, move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
-          scope.deadline);
+      return run_awaited_change(client, move_entry, request, scope);
     };
     if (may_be_importing(client_, rename.target.directory)) {
       CO_RETURN_IF_ERROR(

@@ -249,9 +249,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   }
   request.file = file_->get_id();
   co_return co_await retry_unless_fenced(client_, limits, [&](RequestScope scope) {
-    return run_detached_mutation(
-        client_, link_inode(client_, request, {.lease = scope.lease, .is_refusable = true}),
-        scope.deadline);
+    return run_awaited_change(client_, link_inode, request, scope);
   });
 }
 

@@ -328,6 +328,9 @@ Task<Result<RangeContents>> inspect_interrupted_range(Client& client, FileState&
 
 /// Stores `bytes` in the range of `reservation`. An earlier attempt may have stored them if
 /// `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`.
+///
+/// A full store must refuse an append before its first piece. So the later pieces are admitted in
+/// advance, and use the reserve if other writes have taken their space since.
 Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservation& reservation,
                                  std::span<const std::byte> bytes, bool is_resumed,
                                  RequestScope scope) {
@@ -335,11 +338,19 @@ Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservat
   const WriteProgress progress{.generation = reservation.generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
   const ChunkMap map{client.node.layout, file.get_id(), file.inode.local_range};
+  const std::vector<ChunkPiece> pieces = map.split_range(offset, offset + bytes.size());
+  for (size_t index = 1; index < pieces.size() && !is_resumed; ++index) {
+    // The earlier pieces may be stored on the same nodes.
+    const CheckWriteSpace request{pieces[index].end - offset};
+    const Status status = co_await client.shards.call(pieces[index].shard, request, scope);
+    if (status.get_code() == ENOSPC) reservation.stored_prefix = {offset, offset};
+    CO_RETURN_IF_ERROR(status);
+  }
   // One piece at a time, so that no stored piece follows a missing one.
-  for (const ChunkPiece& piece : map.split_range(offset, offset + bytes.size())) {
+  for (const ChunkPiece& piece : pieces) {
     const Status status = co_await write_chunk(
         client, file, progress, piece, bytes.subspan(piece.begin - offset, piece.end - piece.begin),
-        nullptr, scope, /*may_use_reserve=*/is_resumed);
+        nullptr, scope, /*may_use_reserve=*/is_resumed || piece.begin > offset);
     if (status.get_code() == ENOSPC && !is_resumed)
       reservation.stored_prefix = {offset, piece.begin};
     CO_RETURN_IF_ERROR(status);

@@ -81,6 +81,10 @@ Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteD
   co_return reply;
 }
 
+Task<Status> serve_request(MetadataOperation operation, const CheckWriteSpace& request) {
+  return operation.attempt.check_space(Space{request.length} + estimate_metadata_space());
+}
+
 Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {
   const FileRange& range = request.range;
   CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(

@@ -7,6 +7,7 @@
 namespace mayfly {
 
 Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteData& request);
+Task<Status> serve_request(MetadataOperation operation, const CheckWriteSpace& request);
 Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request);
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request);
 Task<Status> serve_request(MetadataOperation operation, const TrimData& request);

@@ -1,5 +1,6 @@
 #include "metadata/entry_condition.h"
 
+#include "base/planted_bug.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -29,6 +30,20 @@ Task<Status> check_condition(MetadataShard& shard, const std::optional<Entry>& e
   CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(entry->file, RecallScope::kName));
   CO_ASSIGN_OR_RETURN(const int64_t ctime_ns, co_await read_ctime(shard, entry->file));
   co_return ctime_ns == condition.ctime_ns ? Status() : Error{ECANCELED};
+}
+
+Task<Status> confirm_change(MetadataShard& shard, LeasedNode requester, uint64_t change_id,
+                            const std::optional<Entry>& replaced) {
+  HolderTable& holders = shard.get_holders();
+  // A node that has cached the name could otherwise open `replaced` after the caller's timeout.
+  if (replaced)
+    CO_RETURN_IF_ERROR(co_await holders.recall_file(replaced->file, RecallScope::kName));
+  CO_ASSIGN_OR_RETURN(const std::vector<bool> replies,
+                      co_await holders.call_writers(IsChangeAwaited{change_id}, {requester}));
+  const bool is_confirmed = shard.get_context().is_lease_current(requester.node, requester.lease)
+                                ? replies.front() || is_bug_planted("abandoned_change_applied")
+                                : is_bug_planted("evicted_requester_linked");
+  co_return is_confirmed ? Status() : Error{kConflict};
 }
 
 }  // namespace mayfly

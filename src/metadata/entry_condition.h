@@ -9,4 +9,10 @@ namespace mayfly {
 Task<Status> check_condition(MetadataShard& shard, const std::optional<Entry>& entry,
                              const EntryCondition& condition);
 
+/// Fails with kConflict unless `requester` has its lease id and still awaits `change_id`. So a
+/// change that has returned EIO precedes each later use of its name, or never takes effect.
+/// The caller holds the latch of `replaced`.
+Task<Status> confirm_change(MetadataShard& shard, LeasedNode requester, uint64_t change_id,
+                            const std::optional<Entry>& replaced);
+
 }  // namespace mayfly

@@ -58,6 +58,7 @@ struct LinkEntry {
   EntryCondition condition;
   bool is_name_longer = false;  ///< Than the source name, so that a new entry needs space.
   Status vote;  ///< The source's verdict. An error is the result unless a decision exists.
+  uint64_t change_id = 0;  ///< See `IsChangeAwaited`.
 };
 
 struct IsRenameCommitted {

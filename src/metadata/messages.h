@@ -112,6 +112,18 @@ struct RenameEntry {
   bool refuses_directory = false;  ///< Fails with EISDIR if `source` is one.
   FileId released;
   EntryCondition condition;  ///< On `target`.
+  uint64_t change_id = 0;    ///< See `IsChangeAwaited`.
+};
+
+/// Asks the sender of a `RenameEntry` or `LinkFile` whether its caller still waits for the outcome.
+/// These requests outlast their deadline, after which the caller may store newer data at the name.
+struct IsChangeAwaited {
+  static constexpr std::string_view kName = "metadata.is_change_awaited";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  uint64_t change_id = 0;
+  LeaseId lease;  ///< Of the request. A restarted daemon uses the same ids again.
 };
 
 struct ListEntries {
@@ -237,6 +249,7 @@ struct LinkFile {
   FileId file;
   std::optional<WriteProgress> progress;
   FileId released;
+  uint64_t change_id = 0;  ///< See `IsChangeAwaited`.
 
   Space estimate_space() const {
     return estimate_metadata_space(name.name.size() + annotation.size());
@@ -259,6 +272,16 @@ struct WriteData {
   }
   FileRange get_written_range() const { return update.range; }
   uint64_t count_data_bytes() const { return update.range.end - update.range.begin; }
+};
+
+/// Fails as a `WriteData` of `length` new bytes would, but stores and reserves nothing.
+struct CheckWriteSpace {
+  MAYFLY_SHARD_REQUEST("metadata.check_write_space", kMetadata, kMutate);
+  using Reply = Empty;
+
+  uint64_t length = 0;
+
+  bool is_valid() const { return length <= kMaxIoSize; }
 };
 
 /// Reads within one chunk. Fails with EMSGSIZE if the range has too many blocks for a frame.

@@ -54,7 +54,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend>(server);
   handle_requests<AddUser, RemoveUser>(server);
-  handle_requests<ExtendFile, AwaitWrites, UpdateMounts>(server);
+  handle_requests<ExtendFile, CheckWriteSpace, AwaitWrites, UpdateMounts>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures>(server);

@@ -217,6 +217,7 @@ struct RenameIntent {
   EntryName target;
   bool may_replace = true;
   EntryCondition condition;
+  uint64_t change_id = 0;  ///< See `IsChangeAwaited`.
 };
 
 /// Erases a finished rename's records in other shards.

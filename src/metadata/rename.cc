@@ -39,7 +39,7 @@ Task<Status> serve_request(MetadataOperation operation, const RenameEntry& reque
   co_return co_await run_transaction(
       operation, request.source, std::move(source),
       RenameIntent{operation.get_request_id(), request.source, request.target, request.may_replace,
-                   request.condition});
+                   request.condition, request.change_id});
 }
 
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameIntent& intent) {
@@ -54,7 +54,8 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameInte
                  .target = intent.target,
                  .entry = {entry.file, entry.type, entry.link_id},
                  .may_replace = intent.may_replace,
-                 .condition = intent.condition};
+                 .condition = intent.condition,
+                 .change_id = intent.change_id};
   link.is_name_longer = intent.target.name.size() > intent.source.name.size();
   if (moves_directory) {
     next_stage.moved_directory = entry.file;
@@ -87,14 +88,20 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
         estimate_metadata_space(request.target.name.size())));
   }
 
-  Mutation mutation;
-  std::optional<TransactionId> unlink_intent;
-  if (const std::optional<Entry> replaced = target->entry) {
+  const std::optional<Entry> replaced = target->entry;
+  if (replaced) {
     if (!request.may_replace) co_return Error{EEXIST};
     if (replaced->file == request.entry.file && !is_bug_planted("rename_merges_links")) {
       co_return Error{EALREADY};
     }
     CO_RETURN_IF_ERROR(check_removable(replaced->type, request.entry.type == FileType::kDirectory));
+  }
+  CO_RETURN_IF_ERROR(
+      co_await confirm_change(shard, request.requester, request.change_id, replaced));
+
+  Mutation mutation;
+  std::optional<TransactionId> unlink_intent;
+  if (replaced) {
     if (needs_removal_transaction(shard, *replaced)) {
       CO_RETURN_IF_ERROR(co_await run_transaction(operation, request.target, *std::move(target),
                                                   RemoveEntryIntent{request.target, request.entry},
@@ -102,10 +109,8 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
       co_return load_decision(shard, request.transaction).value_or(Error{kNotServing});
     }
     CO_ASSIGN_OR_RETURN(unlink_intent, co_await drop_link(shard, mutation, replaced->get_link()));
-  } else if (!shard.get_context().is_lease_current(request.requester.node,
-                                                   request.requester.lease) &&
-             !is_bug_planted("evicted_requester_linked")) {
-    co_return Error{kConflict};
+  } else if (shard.load_entry(request.target) && !is_bug_planted("rename_misses_new_entry")) {
+    co_return Error{kNotServing};  // No latch has kept the name free. The source repeats its call.
   }
   put_record(mutation, make_entry_key(request.target), request.entry);
   put_record(mutation, make_decision_key(request.transaction), {});

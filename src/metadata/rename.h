@@ -3,7 +3,8 @@
 // Rename is a transaction between the shards of two entries:
 //
 // 1. The source prepares its entry and stores an intent.
-// 2. The target decides: in one mutation it links the entry and stores the decision.
+// 2. The target decides: if the caller still waits, one mutation links the entry and stores the
+//    decision.
 // 3. The source removes or restores its entry, stores the reply, and has the decision erased.
 //
 // Requests for the source entry wait from 1 to 3, so the rename is atomic at step 2. A directory

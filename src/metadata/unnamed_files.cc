@@ -42,6 +42,8 @@ Task<Result<std::optional<Link>>> link_unnamed_file(MetadataOperation operation,
   Mutation mutation;
   std::optional<TransactionId> unlink_intent;
   if (replaced.entry) {
+    CO_RETURN_IF_ERROR(
+        co_await confirm_change(shard, operation.get_sender(), request.change_id, replaced.entry));
     CO_ASSIGN_OR_RETURN(unlink_intent,
                         co_await drop_link(shard, mutation, replaced.entry->get_link()));
     CO_ASSIGN_OR_RETURN(inode, shard.load_inode(request.file));

@@ -229,8 +229,10 @@ Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& opera
   Result<Reservation> reservation = co_await reserve_shard_space(context_, ledger_, shard, space);
   // A failed node's copies can fill the survivors, although the application stores no more.
   const bool is_full = reservation.get_code() == ENOSPC || reservation.get_code() == kSpacePending;
+  const bool only_erases = space.total_bytes == space.metadata_bytes;
   if (is_full && operation.written_range_ &&
-      (operation.may_use_reserve_ || !shard.get_store().has_hole(*operation.written_range_))) {
+      (operation.may_use_reserve_ || only_erases ||
+       !shard.get_store().has_hole(*operation.written_range_))) {
     co_return co_await reserve_shard_space(context_, ledger_, shard, space, /*is_overwrite=*/true);
   }
   co_return reservation;

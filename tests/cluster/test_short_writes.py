@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.expected_failures import require_success
 from support.posix import CACHE_MODES, MIB, expect_errno, open_descriptor
 from support.system import pause_process, wait_until
 
@@ -97,28 +96,26 @@ def test_count_of_a_refused_append_is_exact(start_store, mode):
     assert refused_count == 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the file keeps the prefix before the refused chunk")
 def test_atomic_append_in_a_full_store_returns_no_short_count(start_store):
     """Another node's append could come between a short count and the rest of `record`."""
     record, counts = b"r" * 900_000, []
-    with require_success():
-        mount = start_store(3, "--disk", "0").mounts[0]
-        paths = [mount / str(index) for index in range(800)]
-        for path in paths:
-            with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:
-                os.ftruncate(writer, CHUNK_SIZE - 100)
-        for path in paths:
-            with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer:
-                try:
-                    counts.append(os.write(writer, record))
-                except OSError as error:
-                    assert error.errno == errno.ENOSPC
-                    counts.append(0)
-            if len(counts) - counts.count(len(record)) == 30:
-                break
-        assert len(counts) < len(paths), "the store has not become full"
+    mount = start_store(3, "--disk", "0").mounts[0]
+    paths = [mount / str(index) for index in range(800)]
+    for path in paths:
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:
+            os.ftruncate(writer, CHUNK_SIZE - 100)
+    for path in paths:
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer:
+            try:
+                counts.append(os.write(writer, record))
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+                counts.append(0)
+        if len(counts) - counts.count(len(record)) == 30:
+            break
+    assert len(counts) < len(paths), "the store has not become full"
     assert set(counts) <= {0, len(record)}
+    assert [path.stat().st_size - (CHUNK_SIZE - 100) for path in paths[:len(counts)]] == counts
 
 
 @pytest.mark.parametrize("mode", CACHE_MODES)

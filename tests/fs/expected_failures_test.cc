@@ -50,20 +50,5 @@ TEST(ExpectedFailureTest, VisibleRenameIsNotRevertedByTwoCrashes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(source_code, 0), "source_code");
 }
 
-TEST(ExpectedFailureTest, RenameThatHasTimedOutReplacesNoLaterFile) {
-  TestCluster cluster;
-  const TestFile source = cluster.add_file("old");
-  const EntryName target = cluster.make_name(kOtherShard);
-  cluster.pause_node(kPrimary);
-  cluster.pause_and_evict(kBackup);
-  ASSERT_EQ(cluster.client.rename_entry(source.name, target).get_code(), EIO);
-  cluster.client.store_file(target, "new").get();
-  cluster.resume_node(kPrimary);
-  cluster.rejoin_node(kBackup);
-  cluster.run_for(5s);
-  const std::string contents = cluster.observer.load_file(target).get();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "new"), "contents");
-}
-
 }  // namespace
 }  // namespace mayfly

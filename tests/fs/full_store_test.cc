@@ -123,25 +123,102 @@ TEST(FullStoreTest, RefusedAppendLeavesNoHole) {
   EXPECT_EQ(cluster.client.append_file(handle, record).get(), size);
 }
 
-TEST(FullStoreTest, RefusedAppendReturnsItsStoredPrefix) {
-  FullCluster cluster;
-  for (size_t index = 1; index < 4; ++index) {
-    cluster.client.unlink_file(FullCluster::get_name(index)).get();
+/// An append whose first byte belongs to the chunk before one whose primary is `kSpare`.
+struct AppendAcrossChunks {
+  AppendAcrossChunks() { cluster.client.set_attributes(file.id, {.size = offset}).get(); }
+
+  Future<uint64_t> start_append() {
+    return cluster.client.call(&FileSystem::append_file, handle, std::as_bytes(std::span(record)),
+                               &prefix);
   }
-  cluster.run_for(5s);
-  const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();
-  const std::string record = make_contents(kMiB);
+
+  /// Returns once the store has checked the space, but has stored nothing.
+  Future<uint64_t> start_admitted_append() {
+    cluster.filter_replies<CheckWriteSpace>(kSpare, FrameAction::kHold);
+    const Future<uint64_t> append = start_append();
+    cluster.run_briefly();
+    return append;
+  }
+
+  /// Leaves the second chunk's primary no space for applications, or else none at all.
+  void fill_primary(bool keeps_reserve) {
+    Store& store = cluster.get_node(kSpare).get_store();
+    const uint64_t unused_bytes = kStoreBytes - store.get_usage().used.total_bytes;
+    store.charge_metadata(keeps_reserve ? unused_bytes - 4 * kBlockSize : 2 * kStoreBytes);
+  }
+
+  /// Returns the last offset of a chunk that has no copy on the primary of the next one.
+  uint64_t find_offset() {
+    const View& view = cluster.get_node(kObserver).get_membership().get_view();
+    const auto get_holders = [&](uint64_t chunk_index) {
+      return view.get_assignment(cluster.get_layout().get_chunk_shard(file.id, chunk_index));
+    };
+    uint64_t index = 1;
+    while (get_holders(index).primary.node != kSpare ||
+           get_holders(index - 1).primary.node == kSpare ||
+           get_holders(index - 1).backup.node == kSpare) {
+      ++index;
+    }
+    return index * cluster.get_layout().chunk_size - 1;
+  }
+
+  std::string read_record() { return cluster.client.read_file(handle, offset, kMiB).get(); }
+
+  TestCluster cluster{FullCluster::make_options()};
+  const TestFile file = cluster.add_file("");
+  const uint64_t offset = find_offset();
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+  const std::string record = make_contents(kBlockSize);
   std::optional<ByteRange> prefix;
-  const auto append = cluster.client.call(&FileSystem::append_file, handle,
-                                          std::as_bytes(std::span(record)), &prefix);
+};
+
+TEST(FullStoreTest, AppendAcrossChunksIsRefusedAsAWhole) {
+  AppendAcrossChunks test;
+  test.fill_primary(/*keeps_reserve=*/true);
+  ASSERT_EQ(test.start_append().get_code(), ENOSPC);
+  ASSERT_TRUE(test.prefix);
+  EXPECT_EQ(test.prefix->get_length(), 0);
+  EXPECT_EQ(test.read_record(), "");
+}
+
+TEST(FullStoreTest, AdmittedAppendIsCompletedFromTheReserve) {
+  AppendAcrossChunks test;
+  const auto append = test.start_admitted_append();
+  test.fill_primary(/*keeps_reserve=*/true);
+  test.cluster.release_frames();
+  EXPECT_EQ(append.get(), test.offset);
+  EXPECT_TRUE(test.read_record() == test.record);
+}
+
+TEST(FullStoreTest, RefusedAppendReturnsItsStoredPrefix) {
+  AppendAcrossChunks test;
+  const auto append = test.start_admitted_append();
+  test.fill_primary(/*keeps_reserve=*/false);
+  test.cluster.release_frames();
   ASSERT_EQ(append.get_code(), ENOSPC);
-  ASSERT_TRUE(prefix);
-  EXPECT_EQ(prefix->begin, kFileSize);
-  EXPECT_GT(prefix->get_length(), 0);
-  EXPECT_TRUE(cluster.client.read_file(handle, kFileSize, kMiB).get() ==
-              record.substr(0, prefix->get_length()));
-  cluster.unlink_files(4);
-  EXPECT_EQ(cluster.client.append_file(handle, "rest").get(), prefix->end);
+  ASSERT_TRUE(test.prefix);
+  EXPECT_EQ(test.prefix->begin, test.offset);
+  EXPECT_EQ(test.prefix->get_length(), 1);
+  EXPECT_EQ(test.read_record(), test.record.substr(0, 1));
+  test.cluster.get_node(kSpare).get_store().charge_metadata(-int64_t{2 * kStoreBytes});
+  EXPECT_EQ(test.cluster.client.append_file(test.handle, "rest").get(), test.prefix->end);
+}
+
+TEST(FullStoreTest, HoleIsPunchedOverAnEarlierHole) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file(make_contents(2 * kBlockSize));
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+  for (const NodeId node : cluster.get_live_nodes()) {
+    Store& store = cluster.get_node(node).get_store();
+    store.charge_metadata(store.get_usage().capacity.metadata_bytes * 9 / 10);
+  }
+  ASSERT_EQ(cluster.client.write_file(handle, 2 * kBlockSize, "data").get_code(), ENOSPC);
+  for (const uint64_t length : {kBlockSize, 2 * kBlockSize}) {
+    const Allocation hole{
+        .length = length, .keeps_size = true, .erases_data = true, .is_hole = true};
+    EXPECT_EQ(cluster.client.call(&FileSystem::allocate_range, handle, hole).get_code(), 0);
+  }
+  EXPECT_TRUE(cluster.client.read_file(handle, 0, kMiB).get() == std::string(2 * kBlockSize, '\0'));
 }
 
 TEST(FullStoreTest, OverwritesOfWholeBlocksSucceedAfterReprotection) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/internal_messages.h"
 #include "metadata/messages.h"
 
 namespace mayfly {
@@ -63,6 +64,59 @@ TEST(TimedOutCreateTest, AddsNoEntryToARemovedDirectory) {
   };
   EXPECT_FALSE(has_orphaned_entry());
   EXPECT_TRUE(run_with_bug("timed_out_create_forgotten", has_orphaned_entry));
+}
+
+TEST(TimedOutRenameTest, ReplacesNoLaterFile) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile source = cluster.add_file("old");
+    const EntryName target = cluster.make_name(kOtherShard);
+    cluster.pause_node(kPrimary);
+    cluster.pause_and_evict(kBackup);
+    EXPECT_EQ(cluster.client.rename_entry(source.name, target).get_code(), EIO);
+    cluster.client.store_file(target, "new").get();
+    cluster.resume_node(kPrimary);
+    cluster.rejoin_node(kBackup);
+    cluster.run_for(5s);
+    return cluster.observer.load_file(target).get();
+  };
+  EXPECT_EQ(scenario(), "new");
+  EXPECT_EQ(run_with_bug("abandoned_change_applied", scenario), "old");
+}
+
+TEST(TimedOutRenameTest, PreparedTransactionKeepsARewrittenTarget) {
+  const auto scenario = [](bool is_requester_evicted) {
+    TestCluster cluster;
+    const TestFile source = cluster.add_file("old");
+    const TestFile target = cluster.add_file("one", kOtherShard);
+    cluster.filter_requests<LinkEntry>(kPrimary, FrameAction::kDrop);
+    EXPECT_EQ(cluster.client.rename_entry(source.name, target.name).get_code(), EIO);
+    if (is_requester_evicted) cluster.crash_and_evict(kClient);
+    const FileHandle handle = cluster.observer.open_file(target.id, kWritable).get();
+    cluster.observer.write_file(handle, 0, "new").get();
+    cluster.observer.close_file(handle).get();
+    cluster.clear_filters();
+    const bool has_source = cluster.observer.look_up(source.name).get_code() == 0;
+    return std::pair(has_source, cluster.observer.load_file(target.name).get());
+  };
+  EXPECT_EQ(scenario(false), std::pair(true, std::string("new")));
+  EXPECT_EQ(scenario(true), std::pair(true, std::string("new")));
+  EXPECT_EQ(run_with_bug("abandoned_change_applied", [&] { return scenario(false); }).second,
+            "old");
+}
+
+TEST(TimedOutRenameTest, ConfirmedRenamePrecedesALaterWrite) {
+  TestCluster cluster;
+  const TestFile source = cluster.add_file("old");
+  const TestFile target = cluster.add_file("one", kOtherShard);
+  cluster.client.look_up(target.name).get();
+  cluster.filter_replies<IsChangeAwaited>(kClient, FrameAction::kHold);
+  ASSERT_EQ(cluster.client.rename_entry(source.name, target.name).get_code(), EIO);
+  const auto write = cluster.client.store_file(target.name, "new");
+  cluster.run_briefly();
+  cluster.release_frames();
+  write.get();
+  EXPECT_EQ(cluster.observer.load_file(target.name).get(), "new");
 }
 
 TEST(TimedOutLockTest, DoesNotOutliveItsHandle) {

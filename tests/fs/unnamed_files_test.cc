@@ -108,6 +108,17 @@ TEST_F(UnnamedFilesTest, MoveOfTheDirectoryWaitsForAConditionalRename) {
   move.get();
 }
 
+TEST_F(UnnamedFilesTest, LinkThatHasTimedOutReplacesNoLaterFile) {
+  const EntryName name = cluster.make_name();
+  const OpenedFile opened = write_unnamed_file(name, "old");
+  cluster.filter_requests<LinkFile>(kClient, FrameAction::kDrop);
+  ASSERT_EQ(link_file(opened, name).get_code(), EIO);
+  observer.store_file(name, "new").get();
+  cluster.clear_filters();
+  cluster.run_for(10s);
+  EXPECT_EQ(observer.load_file(name).get(), "new");
+}
+
 TEST_F(UnnamedFilesTest, ConditionalLinkSucceedsOnceAcrossAFailover) {
   const EntryName name = cluster.make_name();
   const OpenedFile opened = write_unnamed_file(name, large_contents);

@@ -29,13 +29,13 @@ using MessageTypes = boost::mp11::mp_list<
     HistoryRequest, LinkProbe, ExitNotice, ForwardedExitNotice, RequestBatch, GrantSpace, Replicate,
     Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
     ReadPrimary, FencePrimary, SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry,
-    RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter,
-    PublishWrites, ReserveAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData, ReadData,
-    Recall, EndDeferral, ReportHolds, RestoreHolds, SetLock, GetDataEnd, FindDataChunks, TrimData,
-    DropLink, CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted,
-    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink,
-    HasLink, PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, OfferRepair, UpdateMounts,
-    UpdateMount>;
+    RenameEntry, IsChangeAwaited, CheckWriteSpace, ListEntries, GetDirectory, AddEntryShard,
+    GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend, ExtendFile, AwaitWrites,
+    ReportProgress, WriteData, ReadData, Recall, EndDeferral, ReportHolds, RestoreHolds, SetLock,
+    GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty, FreeDirectory, BeginMove,
+    GetParents, LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile,
+    CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges,
+    AddUser, RemoveUser, OfferRepair, UpdateMounts, UpdateMount>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -118,6 +118,22 @@ TEST(TransactionRuleTest, RenameOfEvictedNodeLinksNothingIntoRemovedDirectory) {
   EXPECT_EQ(run_with_bug("evicted_requester_linked", scenario), ENOENT);
 }
 
+TEST(TransactionRuleTest, RenameNoticesATargetThatIsCreatedDuringItsDecision) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const EntryName source = cluster.add_file().name;
+    const EntryName target = cluster.make_name(kOtherShard);
+    cluster.filter_replies<IsChangeAwaited>(kClient, kHold);
+    const auto rename = cluster.client.rename_entry(source, target, /*may_replace=*/false);
+    cluster.run_briefly();
+    cluster.observer.store_file(target, "new").get();
+    cluster.release_frames();
+    return rename.get_code();
+  };
+  EXPECT_EQ(scenario(), EEXIST);
+  EXPECT_NE(run_with_bug("rename_misses_new_entry", scenario), EEXIST);
+}
+
 TEST(TransactionTest, SoleSurvivorDoesNotAbortDecidedRename) {
   TestCluster cluster({.node_count = 3});
   const EntryName source = cluster.add_file("data", {kPrimary, kObserver}).name;

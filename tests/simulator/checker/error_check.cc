@@ -53,16 +53,32 @@ bool was_handle_unprotected(const History& history, const Operation& operation) 
          history.was_evicted_during(*operation.opener, operation);
 }
 
+/// Returns whether `later_append` may have cut `append`. The stored part of an append ends at a
+/// chunk boundary, where the next one then begins, unless a write or truncate has moved the end.
+bool may_follow_partial_append(const History& history, const Operation& append,
+                               const Operation& later_append) {
+  return std::ranges::any_of(history.operations, [&](const Operation& other) {
+    const bool may_begin_at_boundary =
+        other.kind == kAppend && (!other.has_succeeded() || other.offset % history.chunk_size == 0);
+    return (may_begin_at_boundary || other.kind == kWrite || other.kind == kTruncate) &&
+           &other != &append && other.file == append.file &&
+           other.start.tick < later_append.end.tick && !is_ordered_before(other, append);
+  });
+}
+
 /// Such an append cannot start again, because a part of its first attempt may remain.
 bool is_append_cut_after_eviction(const History& history, const Operation& append) {
   const std::optional<Epoch> eviction = history.find_eviction(append, append);
   if (append.kind != kAppend || !eviction) return false;
   return std::ranges::any_of(history.operations, [&](const Operation& other) {
-    const bool is_cut = (other.kind == kTruncate && other.offset > 0) || other.kind == kWrite ||
-                        (other.kind == kAppend && other.node != append.node &&
-                         other.end.time >= history.get_earliest_grace_end(*eviction));
-    return is_cut && other.file == append.file && other.start.tick < append.end.tick &&
-           !is_ordered_before(other, append);
+    if (other.file != append.file || other.start.tick >= append.end.tick ||
+        is_ordered_before(other, append)) {
+      return false;
+    }
+    return (other.kind == kTruncate && other.offset > 0) || other.kind == kWrite ||
+           (other.kind == kAppend && other.node != append.node &&
+            other.end.time >= history.get_earliest_grace_end(*eviction) &&
+            may_follow_partial_append(history, append, other));
   });
 }
 

@@ -232,6 +232,9 @@ TEST_F(FileChecksTest, EvictedAppendFailsOnlyIfAnotherFollowsAfterTheGracePeriod
     return is_io_error_justified(history, append);
   };
   history.io_timeout = 10 * kGracePeriod;
+  history.chunk_size = other_append.offset + 1;
+  EXPECT_FALSE(is_error_justified(true, kGracePeriod, true));
+  history.chunk_size = other_append.offset;
   EXPECT_TRUE(is_error_justified(true, kGracePeriod, true));
   EXPECT_FALSE(is_error_justified(false, kGracePeriod, true));
   EXPECT_FALSE(is_error_justified(true, kGracePeriod / 2, true));
