@@ -10,7 +10,9 @@ State: fixed
   was freed and another node appended before the rest followed, no call failed.
 - **Fix:** before its first piece, an append asks the shard of each later piece for space (`CheckWriteSpace`), and fails as a
   whole if there is none. A later piece is then admitted like an overwrite, from the re-protection reserve if necessary.
+  If that is exhausted too, the call returns the exact count, and the descriptor's next `write`, `fsync` or `close` fails.
 - **Test:** `test_atomic_append_in_a_full_store_returns_no_short_count` in `tests/cluster/test_short_writes.py`;
-  `FullStoreTest.AppendAcrossChunksIsRefusedAsAWhole` and `AdmittedAppendIsCompletedFromTheReserve`.
+  `FullStoreTest.AppendAcrossChunksIsRefusedAsAWhole` and `AdmittedAppendIsCompletedFromTheReserve`;
+  `HiddenWriteErrorsTest.RestOfAnAtomicAppendFails`.
 - **Cost:** one more round trip for an append that crosses a chunk boundary. The check reserves nothing, so the appends that
   are in flight when a node fills can each take up to 1 MiB of its reserve.

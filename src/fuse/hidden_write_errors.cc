@@ -2,7 +2,22 @@
 
 #include <algorithm>
 
+#include "metadata/attributes.h"
+
 namespace mayfly {
+namespace {
+
+/// Returns the length of the call of `attempt`, or 0 if it is unknown.
+uint64_t get_call_length(const WriteAttempt& attempt) {
+  return attempt.call ? attempt.call->length : 0;
+}
+
+/// Returns whether the caller of `attempt` may rely on its append being atomic.
+bool may_be_atomic_append(const WriteAttempt& attempt) {
+  return attempt.is_append && get_call_length(attempt) <= kMaxIoSize;
+}
+
+}  // namespace
 
 Status HiddenWriteErrors::take_append_error(pid_t thread) {
   // A thread pool can repeat the append on any thread.
@@ -30,6 +45,9 @@ void HiddenWriteErrors::record_success(const WriteAttempt& attempt, uint64_t sto
   if (stored_length < attempt.length || (attempt.call && call_count == attempt.call->length)) {
     last_request_.reset();
   }
+  if (stored_length < attempt.length && may_be_atomic_append(attempt)) {
+    record_failure(attempt, Error{ENOSPC}, /*may_be_hidden=*/true);
+  }
   if (attempt.is_append) return;
   for (Failure& failure : failures_) {
     if (attempt.offset <= failure.begin) failure.begin = std::max(failure.begin, end);
@@ -42,7 +60,9 @@ void HiddenWriteErrors::record_success(const WriteAttempt& attempt, uint64_t sto
 void HiddenWriteErrors::record_failure(const WriteAttempt& attempt, const Error& error,
                                        bool may_be_hidden) {
   last_request_.reset();
-  if (!attempt.may_have_stored) return;
+  const bool splits_append =
+      may_be_hidden && may_be_atomic_append(attempt) && get_call_length(attempt) > 0;
+  if (!attempt.may_have_stored && !splits_append) return;
   if (!may_be_hidden) {
     // The thread now gets an error for its writes.
     std::erase_if(failures_,

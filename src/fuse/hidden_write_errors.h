@@ -8,7 +8,8 @@ namespace mayfly {
 
 /// Keeps the errors of one handle that the kernel does not return. If a WRITE request other than
 /// the first of its call fails, the call returns the count of the earlier ones, although the failed
-/// one may have stored bytes. A repetition of an append would duplicate them.
+/// one may have stored bytes. A repetition of an append would duplicate them. The short
+/// count of an atomic append hides an error too: another node's append could precede its rest.
 ///
 /// The kernel's inode lock keeps the requests of a synchronous call consecutive.
 class HiddenWriteErrors {

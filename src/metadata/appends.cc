@@ -126,6 +126,10 @@ Result<AppendRange> submit_range(MetadataOperation operation, const ReserveAppen
 }
 
 Task<Result<AppendRange>> assign_range(MetadataOperation operation, const ReserveAppend& request) {
+  // The record outlasts an append whose data is refused.
+  if (!operation.shard.get_store().get_record(make_append_key(request.file).bytes)) {
+    CO_RETURN_IF_ERROR(co_await operation.attempt.check_space(estimate_metadata_space()));
+  }
   CO_RETURN_IF_ERROR(co_await finish_last_append(operation, request));
   CO_ASSIGN_OR_RETURN(Inode inode, co_await collect_size(operation, request.file));
   if (inode.is_unwritten) co_return Error{kConflict};  // Only `AddWriter` recalls the shared holds.

@@ -144,7 +144,8 @@ struct AppendAcrossChunks {
   void fill_primary(bool keeps_reserve) {
     Store& store = cluster.get_node(kSpare).get_store();
     const uint64_t unused_bytes = kStoreBytes - store.get_usage().used.total_bytes;
-    store.charge_metadata(keeps_reserve ? unused_bytes - 4 * kBlockSize : 2 * kStoreBytes);
+    store.charge_metadata(
+        static_cast<int64_t>(keeps_reserve ? unused_bytes - 4 * kBlockSize : 2 * kStoreBytes));
   }
 
   /// Returns the last offset of a chunk that has no copy on the primary of the next one.
@@ -204,14 +205,34 @@ TEST(FullStoreTest, RefusedAppendReturnsItsStoredPrefix) {
   EXPECT_EQ(test.cluster.client.append_file(test.handle, "rest").get(), test.prefix->end);
 }
 
+void fill_application_space(TestCluster& cluster) {
+  for (const NodeId node : cluster.get_live_nodes()) {
+    Store& store = cluster.get_node(node).get_store();
+    store.charge_metadata(static_cast<int64_t>(store.get_usage().capacity.metadata_bytes * 9 / 10));
+  }
+}
+
+TEST(FullStoreTest, RefusedAppendsTakeNoSpace) {
+  constexpr uint64_t kFileCount = 200;
+  TestCluster cluster;
+  std::vector<FileHandle> handles(kFileCount);
+  for (FileHandle& handle : handles) handle = cluster.client.create_file(cluster.make_name()).get();
+  const Store& store = cluster.get_node(kPrimary).get_store();
+  fill_application_space(cluster);
+  // These give each inode the fields of a writer.
+  for (const FileHandle handle : handles)
+    ASSERT_EQ(cluster.client.write_file(handle, 0, "x").get_code(), ENOSPC);
+  const uint64_t initial_bytes = store.get_usage().used.total_bytes;
+  for (const FileHandle handle : handles)
+    ASSERT_EQ(cluster.client.append_file(handle, "x").get_code(), ENOSPC);
+  EXPECT_LT(store.get_usage().used.total_bytes, initial_bytes + 8 * kFileCount);
+}
+
 TEST(FullStoreTest, HoleIsPunchedOverAnEarlierHole) {
   TestCluster cluster;
   const TestFile file = cluster.add_file(make_contents(2 * kBlockSize));
   const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
-  for (const NodeId node : cluster.get_live_nodes()) {
-    Store& store = cluster.get_node(node).get_store();
-    store.charge_metadata(store.get_usage().capacity.metadata_bytes * 9 / 10);
-  }
+  fill_application_space(cluster);
   ASSERT_EQ(cluster.client.write_file(handle, 2 * kBlockSize, "data").get_code(), ENOSPC);
   for (const uint64_t length : {kBlockSize, 2 * kBlockSize}) {
     const Allocation hole{

@@ -52,6 +52,25 @@ TEST(HiddenWriteErrorsTest, OtherThreadsDoNotTakeTheErrorOfAnAppend) {
   EXPECT_TRUE(errors.take_close_error(kWriter));
 }
 
+TEST(HiddenWriteErrorsTest, RestOfAnAtomicAppendFails) {
+  const auto get_next_error = [](uint64_t call_length, uint64_t stored_length) {
+    HiddenWriteErrors errors;
+    const WriteCall call{.length = call_length};
+    errors.record_success(make_attempt(0, true, call), stored_length);
+    if (stored_length == 100) {
+      WriteAttempt refused = make_attempt(100, true, call);
+      refused.may_have_stored = false;
+      errors.record_failure(refused, Error{ENOSPC}, errors.may_continue_call(refused));
+    }
+    return errors.take_append_error(kWriter).get_code();
+  };
+  for (const uint64_t stored_length : {50, 100}) {
+    EXPECT_EQ(get_next_error(200, stored_length), ENOSPC);
+    EXPECT_EQ(get_next_error(2 << 20, stored_length), 0);
+  }
+  EXPECT_EQ(get_next_error(100, 100), 0);
+}
+
 TEST(HiddenWriteErrorsTest, OnlyAWriteOfTheWholeRangeClearsTheError) {
   HiddenWriteErrors errors = make_hidden_error(false);
   EXPECT_TRUE(errors.take_append_error(kWriter));
