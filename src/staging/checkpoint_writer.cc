@@ -66,8 +66,13 @@ Task<Result<std::optional<Manifest>>> CheckpointWriter::take_over(const LockOwne
     RETURN_IF_ERROR(load_manifest(archive));
     return directory_.create_fence(archive);
   }));
-  // A successor that starts after this point removes the fence.
-  CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+  // A successor that starts after this point removes the fence. An earlier one may not have seen
+  // it.
+  if (const Status status = co_await attempt_.confirm_lease(); !status) {
+    std::ignore = co_await attempt_.call_archive(
+        [this](Archive& archive) { return directory_.remove_fence(archive); });
+    co_return status.get_error();
+  }
   CO_ASSIGN_OR_RETURN(
       std::optional<Manifest> manifest,
       co_await attempt_.call_archive([&](Archive& archive) -> Result<std::optional<Manifest>> {

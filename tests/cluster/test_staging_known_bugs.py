@@ -26,6 +26,11 @@ int open(const char *path, int flags, int mode) {
   return descriptor;
 }
 """
+# The same, for the creation of a checkpoint's fence directory.
+FENCE_PAUSING_LIBRARY_SOURCE = (
+    PAUSING_LIBRARY_SOURCE.replace("/paused/.mayfly-", "/fence-")
+    .replace("open(const char *path, int flags,", "mkdir(const char *path,")
+    .replace("SYS_openat, -100, path, flags", "SYS_mkdirat, -100, path"))
 # Every mkdir below a directory "hung" blocks in the first process that tries one. With
 # $HANGS_STAT, so does each later `statx` of that process.
 HANGING_LIBRARY_SOURCE = r"""
@@ -134,6 +139,21 @@ def test_recovery_omits_files_deleted_after_the_death_of_their_node(store, tmp_p
     kill_job(store, job)
     store.run_cli("recover", archive)
     assert not deleted.keys() & read_contents(archive).keys()
+
+
+def test_resumed_checkpoint_writer_leaves_no_fence(store, tmp_path):
+    pid_file = tmp_path / "pid"
+    store.environment = build_environment(tmp_path, FENCE_PAUSING_LIBRARY_SOURCE)
+    job = store.spawn_cli("run", *store.get_options(3), "--checkpoint", "/state",
+                          tmp_path / "saved", "--", "sh", "-c",
+                          f"echo; until [ -e {tmp_path}/end ]; do sleep 0.05; done")
+    job.stdout.readline()
+    os.kill(int(pid_file.read_text()), signal.SIGCONT)
+    wait_until(lambda: not pid_file.read_text())
+    wait_until(lambda: len(list(tmp_path.glob("saved/*/fence-*"))) == 1, 10)
+    (tmp_path / "end").touch()
+    assert job.wait(60) == 0
+    assert not list(tmp_path.glob("saved/*/fence-*"))
 
 
 def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_path, expect_failure):
