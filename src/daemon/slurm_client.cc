@@ -57,6 +57,8 @@ std::vector<std::string> split_words(const std::string& text) {
 
 }  // namespace
 
+Result<std::string> read_program_output(const CommandLine& words) { return run_client(words); }
+
 SlurmJob find_slurm_job() {
   SlurmJob job{get_variable("SLURM_JOB_ID")};
   if (job.id.empty()) return job;

@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "base/result.h"
+#include "daemon/spawned_process.h"
 #include "staging/job_ending.h"
 
 namespace mayfly {
@@ -40,6 +41,9 @@ Result<std::vector<std::string>> expand_node_list(std::string node_list);
 
 /// Returns the nodes that this process's job still has or, if Slurm does not answer, had at first.
 Result<std::vector<std::string>> query_node_names();
+
+/// Returns the standard output of `words`, unless that program fails or times out.
+Result<std::string> read_program_output(const CommandLine& words);
 
 /// Returns the nodes on which srun's `output` says that it could not launch its tasks.
 std::set<std::string> find_failed_launch_nodes(std::string_view output);

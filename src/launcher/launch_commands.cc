@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "daemon/slurm_client.h"
 #include "daemon/system.h"
 #include "launcher/slurm_tasks.h"
 
@@ -113,16 +114,24 @@ CommandLine make_mpirun_command(const StepNodes& nodes) {
 /// The environment variables of one major version of Open MPI, and its daemon.
 struct MpiRuntime {
   const char* agent_variable;
-  const char* launcher_variable;
   const char* head_daemon_variable;
   const char* daemon;
 };
 
-/// Each version ignores the other's variables.
+/// Each version needs its own variables.
 constexpr std::array<MpiRuntime, 2> kMpiRuntimes = {{
-    {"OMPI_MCA_orte_launch_agent", "OMPI_MCA_plm", "OMPI_MCA_ras_base_launch_orted_on_hn", "orted"},
-    {"PRTE_MCA_prte_launch_agent", "PRTE_MCA_plm", "PRTE_MCA_ras_base_launch_orted_on_hn", "prted"},
+    {"OMPI_MCA_orte_launch_agent", "OMPI_MCA_ras_base_launch_orted_on_hn", "orted"},
+    {"PRTE_MCA_prte_launch_agent", "PRTE_MCA_ras_base_launch_orted_on_hn", "prted"},
 }};
+
+/// Returns the parameter `plm` of mpirun. Version 5 prefers its own variable to that of version 4.
+std::string get_plm_selection() {
+  if (std::string selection = get_variable("PRTE_MCA_plm"); !selection.empty()) {
+    const Result<std::string> version = read_program_output({"mpirun", "--version"});
+    if (!version || version->find(") 4.") == std::string::npos) return selection;
+  }
+  return get_variable("OMPI_MCA_plm");
+}
 
 /// In a Slurm job, mpirun starts its daemons with srun, unless the user selects ssh. Returns the
 /// words before a launch agent that make the tasks of that step `kHoldStepTask`, or "".
@@ -130,11 +139,7 @@ std::string make_held_step_prefix() {
   const Result<std::filesystem::path> executable = get_executable_path();
   // Open MPI splits the agent at spaces.
   if (!executable || executable->string().find(' ') != std::string::npos) return "";
-  for (const MpiRuntime& runtime : kMpiRuntimes) {
-    const std::string launcher = get_variable(runtime.launcher_variable);
-    if (launcher.find("rsh") != std::string::npos || launcher.find("ssh") != std::string::npos)
-      return "";
-  }
+  if (!permits_slurm_component(get_plm_selection())) return "";
   return fmt::format("{} {} {} ", executable->string(), kSlurmTaskSubcommand, kHoldStepTask);
 }
 
@@ -168,6 +173,14 @@ Launcher detect_launcher(const VariableLookup& get_value) {
     if (!get_value(name).empty()) return Launcher::kMpi;
   }
   return Launcher::kLocal;
+}
+
+bool permits_slurm_component(std::string_view selection) {
+  if (selection.empty()) return true;
+  const bool is_negated = selection.starts_with('^');
+  const std::set<std::string> names =
+      absl::StrSplit(std::string(selection.substr(is_negated ? 1 : 0)), ',');
+  return names.contains("slurm") != is_negated;
 }
 
 std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,

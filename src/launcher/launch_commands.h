@@ -16,6 +16,9 @@ using VariableLookup = std::function<std::string(const char* name)>;
 /// Implements `--launcher auto`.
 Launcher detect_launcher(const VariableLookup& get_value);
 
+/// Returns whether `selection`, a value of Open MPI's parameter `plm`, lets mpirun use srun.
+bool permits_slurm_component(std::string_view selection);
+
 /// Where an srun step runs one task each.
 struct StepNodes {
   uint32_t count = 0;  ///< 0 leaves it to srun.

@@ -243,6 +243,7 @@ OPEN_MPI_5 = os.environ.get("MAYFLY_TEST_OPEN_MPI_5")
     pytest.param("", "", id="default"),
     pytest.param("OMPI_MCA_orte_launch_agent='nice orted'", "", id="agent_variable"),
     pytest.param("", "--launcher-arg=--launch-agent --launcher-arg='nice orted'", id="agent"),
+    pytest.param("OMPI_MCA_plm=^rsh PRTE_MCA_plm=ssh", "", id="plm_variables"),
     *([pytest.param(f"PATH={OPEN_MPI_5}/bin:$PATH", "", id="version_5")] if OPEN_MPI_5 else [])])
 def test_checkpoints_are_published_after_scancel_with_the_mpi_launcher(start_slurm, environment,
                                                                        options):

@@ -45,5 +45,12 @@ TEST(LaunchCommandsTest, MpirunWithoutANodeCountStartsOneDaemonOnEachHost) {
               ElementsAre(AllOf(HasSubstr("ppr:1:node"), testing::Not(HasSubstr("--nodes")))));
 }
 
+TEST(LaunchCommandsTest, PlmSelectionIsAListThatMayBeNegated) {
+  for (const char* selection : {"", "slurm", "slurm,rsh", "ssh,slurm", "^rsh", "^tm,ssh"})
+    EXPECT_TRUE(permits_slurm_component(selection)) << selection;
+  for (const char* selection : {"rsh", "tm,ssh", "^slurm", "^tm,slurm"})
+    EXPECT_FALSE(permits_slurm_component(selection)) << selection;
+}
+
 }  // namespace
 }  // namespace mayfly
