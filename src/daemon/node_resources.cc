@@ -45,17 +45,21 @@ uint64_t read_cgroup_memory_limit() {
 }
 
 /// Returns the address space that a daemon maps beyond --memory, and hardly touches: a stack for
-/// each thread, and the reservation of each malloc arena. RLIMIT_DATA as `resource` does not count
-/// those reservations, which are PROT_NONE.
+/// each thread, the reservation of each malloc arena, and released pages. RLIMIT_DATA as `resource`
+/// does not count those reservations, which are PROT_NONE.
 uint64_t estimate_unused_address_space(const NodeResources& node, int resource) {
   constexpr uint64_t kMaxPoolThreadCount = 128;  // For staging, the disk, the mount and control.
   constexpr uint64_t kArenaSize = 64 * kMiB;
+  // The page arena, the store heap and malloc can each hold all of --memory in turn, and release
+  // its pages without unmapping them.
+  constexpr uint64_t kAllocatorCount = 3;
   pthread_attr_t attributes;
   size_t stack_size = 0;
   ::pthread_attr_init(&attributes);
   ::pthread_attr_getstacksize(&attributes, &stack_size);
   ::pthread_attr_destroy(&attributes);
-  return (kMaxPoolThreadCount + node.thread_count + node.bulk_thread_count) * stack_size +
+  return (kAllocatorCount - 1) * node.memory_bytes +
+         (kMaxPoolThreadCount + node.thread_count + node.bulk_thread_count) * stack_size +
          (resource == RLIMIT_DATA ? 0 : (node.thread_count + 1) * kArenaSize);
 }
 
@@ -68,7 +72,7 @@ Status check_memory_limits(const NodeResources& node) {
       continue;
     return make_error(ENOMEM,
                       "ulimit -{} allows {} MiB, but --memory is {} MiB, and thread stacks (ulimit "
-                      "-s) and arenas need {} MiB more",
+                      "-s), arenas and released pages need {} MiB more",
                       option, limit.rlim_cur / kMiB, node.memory_bytes / kMiB,
                       divide_rounding_up(unused_bytes, kMiB));
   }

@@ -70,6 +70,13 @@ def test_address_space_limit_below_the_memory_is_refused(store):
 
 
 @pytest.mark.parametrize("resource", ["as", "data"])
+def test_address_space_limit_must_allow_for_released_pages(store, resource):
+    result = store.run_cli("up", *store.get_options(2), "--memory=4G", expected_code=1,
+                           command_prefix=["prlimit", f"--{resource}={12 << 30}"])
+    assert "allows 12288 MiB, but --memory is 4096 MiB" in result.stderr
+
+
+@pytest.mark.parametrize("resource", ["as", "data"])
 def test_lowest_accepted_address_space_limit_kills_no_daemon(store, tmp_path, resource):
     options = ["--memory=256M", "--disk=256M"]
     result = store.run_cli("up", *store.get_options(2), *options, expected_code=1,
