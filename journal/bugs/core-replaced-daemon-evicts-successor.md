@@ -11,4 +11,5 @@ State: fixed
   the views logs an error, and sends nothing more. The tester's case then had no further eviction (one run).
 - **Test:** `ReplacedDaemonTest.RenewalsDoNotDisplaceThoseOfTheSuccessor` and
   `ViewLogTest.DaemonSendsNothingOnceItKnowsOfItsSuccessor` in `tests/membership`.
-- **Cost:** Every call on the old daemon's mount gives `EIO` after `--io-timeout`. The daemon still does not exit.
+- **Cost:** Every call on the old daemon's mount gives `EIO` after `--io-timeout`. The daemon exits only
+  [with the store](operation-replaced-daemon-outlives-store.md).

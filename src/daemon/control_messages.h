@@ -147,8 +147,11 @@ struct ReportRestart {
 using DataProcessRequest = std::variant<GetNodeReport, GetS3Address, CallStaging, ReportJobEvent,
                                         ListDiscardedPaths, ReportRestart>;
 
+/// The view has a later incarnation of the sender's rank.
+struct ReportReplacement {};
+
 /// What a data process sends to its supervisor after bring-up, through their pipe.
-using DataProcessMessage = std::variant<TearDownNode, SupervisorNotice>;
+using DataProcessMessage = std::variant<TearDownNode, SupervisorNotice, ReportReplacement>;
 
 struct RendezvousLocation {
   Address address;

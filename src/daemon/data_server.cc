@@ -133,7 +133,10 @@ class DataServer {
                            .has_predecessor_exited = std::bind_front(is_listener_closed, address),
                            .startup_grace = options_.settings.deadline,
                            .get_processor_time = get_processor_time});
-    membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });
+    membership_->add_observer([this](const auto&...) {
+      count_reprotected_shards();
+      report_replacement();
+    });
     MemoryBudget budget = get_budget();
     const uint64_t write_behind_bytes =
         options_.settings.uses_write_behind ? budget.client_bytes / 2 : 0;
@@ -247,6 +250,13 @@ class DataServer {
     co_await RunUnlocked([&] { respond(encode(Status())); });
   }
 
+  void report_replacement() {
+    if (membership_->get_view().get_incarnation(options_.rank) > options_.incarnation &&
+        !std::exchange(is_replaced_, true)) {
+      send_to_supervisor(ReportReplacement());
+    }
+  }
+
   void count_reprotected_shards() {
     const uint32_t count = membership_->get_view().count_shards(ShardState::kSyncing);
     if (count < syncing_shard_count_) reprotected_shard_count_ += syncing_shard_count_ - count;
@@ -312,6 +322,7 @@ class DataServer {
   std::unique_ptr<s3::Server> s3_server_;
   Address s3_address_;
   uint32_t syncing_shard_count_ = 0;
+  bool is_replaced_ = false;
   uint32_t reprotected_shard_count_ = 0;
   std::optional<ControlServer> control_server_;
 };

@@ -2,9 +2,11 @@
 
 #include <csignal>
 #include <mutex>
+#include <thread>
 
 #include <spdlog/spdlog.h>
 
+#include "base/stoppable_sleep.h"
 #include "daemon/background_log.h"
 #include "daemon/bring_up.h"
 #include "daemon/control_server.h"
@@ -115,6 +117,7 @@ class Supervisor {
 
   void tear_down_node() {
     announcer_.reset();
+    replacement_watcher_ = {};
     if (should_kill_workers_) kill_workers(self_.mount);
     std::unique_lock lock(mutex_);
     has_data_process_ = false;
@@ -168,7 +171,12 @@ class Supervisor {
           if (signal_count_ > 0) should_kill_workers_ = true;
           return Ending::kTeardown;
         }
-        handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store());
+        if (std::holds_alternative<ReportReplacement>(*message)) {
+          replacement_watcher_ =
+              std::jthread([this](const std::stop_token& stop) { end_with_store(stop); });
+        } else {
+          handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store());
+        }
         continue;
       }
       const int signal_number = signals_.take_signal();
@@ -182,6 +190,22 @@ class Supervisor {
       const TimePoint now = get_steady_time();
       poll_time = now < grace_deadline_ ? grace_deadline_ : now + kPlanPollInterval;
     }
+  }
+
+  /// No node table lists a replaced node, so it gets no teardown request. Until the store has
+  /// ended, its mount keeps failing.
+  void end_with_store(const std::stop_token& stop) {
+    StoreAccess store = copy_store();
+    store.nodes[self_.rank.value].supervisor = {};
+    while (store.refresh_nodes().get_code() != ESRCH) {
+      if (!sleep_unless_stopped(stop, kStorePollInterval)) return;
+    }
+    request_teardown();
+  }
+
+  void request_teardown() {
+    is_teardown_requested_ = true;
+    ::kill(::getpid(), SIGTERM);
   }
 
   void begin_grace_period() {
@@ -251,8 +275,7 @@ class Supervisor {
   void serve_request(const TearDownNode& request, const Responder& respond) {
     if (request.should_kill_workers) should_kill_workers_ = true;
     teardown_responders_.push_back(respond);
-    is_teardown_requested_ = true;
-    ::kill(::getpid(), SIGTERM);
+    request_teardown();
   }
 
   void serve_request(const ReplaceNode& request, const Responder& respond) {
@@ -281,6 +304,7 @@ class Supervisor {
   std::vector<Responder> teardown_responders_;
   ControlServer server_;
   std::optional<NodeAnnouncer> announcer_;
+  std::jthread replacement_watcher_;
 };
 
 }  // namespace

@@ -23,7 +23,7 @@ def check_daemons(cluster):
     assert not any(cgroup.get_oom_kill_count() for cgroup in cluster.cgroups)
     if not is_sanitized_build():  # A sanitizer's shadow memory is resident too.
         peak_rss_bytes = [cluster.nodes[rank].get_memory_bytes("VmHWM") for rank in live_ranks]
-        assert max(peak_rss_bytes) <= cluster.options.memory_bytes
+        assert max(peak_rss_bytes, default=0) <= cluster.options.memory_bytes
 
 
 @pytest.fixture

@@ -56,6 +56,29 @@ def test_node_works_again_soon_after_a_long_pause_without_a_network(start_cluste
     recording.check_promises()
 
 
+def test_replaced_daemon_that_has_returned_ends_with_the_store(start_cluster):
+    cluster = start_cluster(node_count=4)
+    replaced = cluster.nodes[3]
+    cluster.disconnected_ranks.add(3)
+    cluster.network.isolate_nodes([3])
+    cluster.wait_until_evicted([3])
+    replacement = Node(cluster.directory / "node3-replacement", cluster.get_daemon_command(
+        rank=3, prefix=cluster.network.namespaces[0].get_command_prefix()))
+    replacement.start_supervisor()
+    try:
+        wait_until(replacement.is_ready)
+        cluster.network.heal_partitions()
+        wait_until(lambda: "another daemon has replaced this one" in replaced.read_logs(), 60)
+        time.sleep(2)  # Its supervisor asks for the store's state once a second.
+        assert replaced.has_daemon()
+        cluster.crashed_ranks.update(range(4))
+        assert cluster.run_command(0, "down").returncode == 0
+        wait_until(lambda: replaced.supervisor.poll() is not None)
+        assert not replaced.has_daemon() and not replaced.state_directory.exists()
+    finally:
+        replacement.tear_down()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="rank 0 keeps the address of the daemon that never joined")
 def test_two_members_are_writable_after_a_partition_with_a_refused_replacement(start_cluster):
