@@ -39,6 +39,9 @@ using TextBuffer = std::array<char, 2 * kKiB>;
 ThreadState classify_exit(int wait_status) {
   if (!WIFSIGNALED(wait_status)) return ThreadState::kExited;
   const int number = WTERMSIG(wait_status);
+  // The stat file of a stopped process has the signal that has stopped it.
+  if (number == SIGSTOP || number == SIGTSTP || number == SIGTTIN || number == SIGTTOU)
+    return ThreadState::kExited;
   return number == SIGTERM || number == SIGINT || number == SIGHUP || number == SIGPIPE
              ? ThreadState::kTerminated
              : ThreadState::kCrashed;
@@ -66,6 +69,18 @@ pid_t read_process_id(pid_t thread) {
   return absl::SimpleAtoi(std::string(text.substr(0, text.find('\n'))), &process) ? process : 0;
 }
 
+ThreadState read_exit_state(const FileDescriptor& stat_file) {
+  TextBuffer buffer;
+  const std::string_view text = read_text(stat_file, buffer);
+  const std::vector<std::string> fields =
+      absl::StrSplit(std::string(text.substr(text.rfind(')') + 1)), ' ', absl::SkipEmpty());
+  int exit_code = 0;
+  if (fields.size() <= kExitCodeIndex || !absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code)) {
+    return ThreadState::kUnknown;
+  }
+  return classify_exit(exit_code);
+}
+
 // Reading the stat file takes a lock that `execve` holds while it closes descriptors, so it would
 // deadlock with that FLUSH. An exiting thread releases its memory before its descriptors, and statm
 // shows that without the lock. PF_SIGNALED would also be set in the siblings of a thread that calls
@@ -80,14 +95,17 @@ ThreadState read_state(pid_t thread, const FileDescriptor& memory_statistics) {
     return counts.size() > kTextSizeIndex && counts[kTextSizeIndex] == "0" ? ThreadState::kExecuting
                                                                            : ThreadState::kRunning;
   }
-  const std::string_view text = read_text(open_thread_file(thread, "stat"), buffer);
-  const std::vector<std::string> fields =
-      absl::StrSplit(std::string(text.substr(text.rfind(')') + 1)), ' ', absl::SkipEmpty());
-  int exit_code = 0;
-  if (fields.size() <= kExitCodeIndex || !absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code)) {
-    return ThreadState::kUnknown;
-  }
-  return classify_exit(exit_code);
+  return read_exit_state(open_thread_file(thread, "stat"));
+}
+
+/// The main thread keeps its own exit code if it ends before the others. From Linux 5.17, the stat
+/// file of the process has the code of the whole group.
+ThreadState read_exiting_process_state(pid_t process) {
+  const ThreadState state = read_thread_state(process);
+  if (state != ThreadState::kExited) return state;
+  const std::string path = fmt::format("/proc/{}/stat", process);
+  return std::max(state,
+                  read_exit_state(FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC))));
 }
 
 /// `co_await GetTime()` returns the time of the coroutine's executor.
@@ -120,7 +138,8 @@ ThreadState MapperProbe::read_mapper_state() const {
   char first_byte = 0;
   if (::readlink(fmt::format("/proc/{}/exe", process_).c_str(), &first_byte, 1) >= 0)
     return ThreadState::kRunning;
-  const ThreadState state = errno == ENOENT ? read_thread_state(process_) : ThreadState::kUnknown;
+  const ThreadState state =
+      errno == ENOENT ? read_exiting_process_state(process_) : ThreadState::kUnknown;
   const bool has_executed =
       is_forked_ && is_killed(state) && has_executed_program(process_).value_or(false);
   ProcessInformation information{.mask = kExitInformationMask};
