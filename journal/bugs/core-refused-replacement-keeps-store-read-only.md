@@ -11,7 +11,8 @@ State: open
   only the join of a new incarnation changes it again.
 - **Fix:** none; it was not tried. The first attempt would be to ignore `ReportRestart` while the view has that rank as a member
   and the node is not evicted, or else to alternate between both addresses until one answers. An evicted node needs the report
-  to obtain a view, and may not know that it is evicted. The teardown would have to call both supervisors.
+  to obtain a view, and may not know that it is evicted. A legitimate restart of one of two members needs it too,
+  while its rank is still a member. The teardown would have to call both supervisors.
 - **Test:** `test_two_members_are_writable_after_a_partition_with_a_refused_replacement` in
   `tests/cluster/test_faults_rejoin.py`, an expected failure. It passes without the replacement.
 - **Cost:** none.

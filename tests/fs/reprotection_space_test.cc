@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
@@ -79,6 +80,35 @@ TEST(ReprotectionSpaceTest, StoreThatFillsDuringAPauseSurvivesACrash) {
   };
   EXPECT_TRUE(scenario());
   EXPECT_FALSE(run_with_bug("last_members_keep_no_reserve", scenario));
+}
+
+TEST(ExpectedFailureTest, StoreThatFillsAgainAfterARejoinSurvivesACrash) {
+  const auto is_protected_after_crash = [](bool writes_after_rejoin) {
+    TestCluster cluster(make_small_store_options(3));
+    const auto fill_store = [&](int round) {
+      for (size_t index = 0; index < 300; ++index) {
+        const EntryName name{kRootDirectory, fmt::format("{}-{}", round, index)};
+        std::ignore = cluster.observer.store_file(name, make_contents(kBlockSize)).get_code();
+      }
+    };
+    cluster.pause_and_evict(kPrimary);
+    cluster.run_for(5s);
+    fill_store(0);
+    cluster.resume_node(kPrimary);
+    // The migrations from one of the full nodes end early, so that it stays above its limit.
+    const Store& store = cluster.get_node(kObserver).get_store();
+    EXPECT_TRUE(cluster.get_simulation().run_until(
+        [&] { return store.get_usage().used.total_bytes < kStoreBytes * 7 / 8; }, 60s));
+    cluster.filter_requests<OfferBackup>(kObserver, FrameAction::kDrop);
+    cluster.run_for(20s);
+    if (writes_after_rejoin) fill_store(1);
+    cluster.clear_filters();
+    cluster.crash_and_evict(kSpare);
+    return cluster.wait_until_protected(60s);
+  };
+  ASSERT_TRUE(is_protected_after_crash(false));
+  const bool is_protected = is_protected_after_crash(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected), "is_protected");
 }
 
 TEST(ReprotectionSpaceTest, MigrationsMakeSpaceForStalledBackfill) {
