@@ -9,7 +9,6 @@ State: fixed
 - **Fix:** after that drop, writebacks wait for the lease for up to 35 s before their timeout begins. By then the kernel
   would have started them itself, so a longer partition damages the file as it always has.
 - **Test:** `test_dirty_page_outlasts_a_partition_beyond_the_io_timeout` in `tests/cluster/test_page_cache_faults.py`.
-- **Cost:** on such a node, `msync` and `close` of a dirty mapping give `EIO` about 35 s later: after 48 s instead of 10 with
-  `--io-timeout 5s`, in a tester's run.
+- **Cost:** on such a node, `msync` and `close` of a dirty mapping [gave `EIO` about 35 s later](mount-isolated-msync-fails-late.md).
 - **Failed attempts:** waiting without a limit was rejected without a trial: an `msync` would then never return on a node that
   stays cut off.

@@ -10,5 +10,5 @@ State: open
   the offset. Open for a stream whose record the node has dropped for lack of spare client memory, and for an
   offset from another stream.
 - **Test:** `tests/cluster/test_posix_namespace.py::test_seekdir_resumes_a_listing`;
-  `DirectoryStreamTest.SeekFailsIfEarlierEntriesHaveChangedAndNoMemoryIsSpare` shows the open case.
+  `DirectoryStreamTest.SeekFailsIfEarlierEntriesHaveChangedAndNoMemoryIsSpare` has the open case as an expected failure.
 - **Cost:** 17 bytes for each slot of a hash table of the listed names, until the directory is closed.

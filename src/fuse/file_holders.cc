@@ -145,7 +145,30 @@ FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_i
   return FileHolder::kNone;
 }
 
+/// The wait for a reply of the daemon is interruptible, and that for a writeback is not.
+bool is_waiting_for_writeback(const HolderSearch& search, pid_t thread) {
+  if (read_thread_file(thread, "status").find("\nState:\tD") == std::string::npos) return false;
+  const std::optional<SystemCall> call = find_system_call(thread, /*max_attempt_count=*/1);
+  if (!call) return false;
+  // The descriptor of a `close` has already left the table.
+  if (call->number == SYS_close) return true;
+  if (call->number != SYS_msync)
+    return is_descriptor_of(thread, static_cast<int>(call->arguments[0]), search.file);
+  return has_writable_mapping(read_thread_file(thread, "maps"), search.device, search.file,
+                              {call->arguments[0], call->arguments[1]});
+}
+
 }  // namespace
+
+bool has_writeback_waiter(const HolderSearch& search) {
+  return std::ranges::any_of(search.processes, [&](pid_t process) {
+    size_t budget = SIZE_MAX;
+    const Result<std::vector<int>> threads =
+        list_numbers(fmt::format("/proc/{}/task", process), budget);
+    return threads &&
+           std::ranges::any_of(*threads, std::bind_front(is_waiting_for_writeback, search));
+  });
+}
 
 pid_t read_last_process_id() {
   const long descriptor = ::syscall(SYS_openat, AT_FDCWD, "/proc/loadavg", O_RDONLY | O_CLOEXEC);

@@ -40,4 +40,8 @@ FileHolder find_file_holder(const HolderSearch& search);
 /// that it has not inherited the mapping. Call it on `PrivateThreads`.
 bool has_own_mapping(const HolderSearch& search);
 
+/// Returns whether a thread of `search.processes` is in an uninterruptible sleep in `close`, or in
+/// a call on a descriptor or mapping of the file. Call it on `PrivateThreads`.
+bool has_writeback_waiter(const HolderSearch& search);
+
 }  // namespace mayfly

@@ -176,6 +176,17 @@ Task<> WriterProcesses::watch_forked_mapper(std::weak_ptr<const MapperProbe> map
   }
 }
 
+Task<bool> WriterProcesses::is_writeback_awaited(FileId file) {
+  if (inspector_ == nullptr) co_return false;
+  absl::btree_set<pid_t> processes;
+  for (const Handle* const handle : get_handles(file)) {
+    for (const auto& [process, writer] : handle->writers) processes.insert(process);
+    for (const auto& [process, mapper] : handle->mappers) processes.insert(process);
+  }
+  const HolderSearch search{file, mount_device_, true, 0, {processes.begin(), processes.end()}, 0};
+  co_return co_await inspector_->try_query([search] { return has_writeback_waiter(search); });
+}
+
 Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
   // A process can have one probe from before its `execve`, and one from after it.
   absl::btree_set<std::pair<pid_t, std::shared_ptr<const MapperProbe>>> mappers;

@@ -67,6 +67,9 @@ class WriterProcesses {
   /// process's dirty pages back, so call this for each writeback.
   Task<ThreadState> take_killed_mapper(FileId file);
 
+  /// Returns whether /proc shows a known user of a mapping of `file` waiting for its writeback.
+  Task<bool> is_writeback_awaited(FileId file);
+
  private:
   struct Writer {
     bool is_open = true;     ///< Until the process's next FLUSH.

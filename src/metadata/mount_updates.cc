@@ -7,12 +7,17 @@
 namespace mayfly {
 namespace {
 
+bool concerns_only_writers(MountAction action) {
+  return action == MountAction::kWriteBack || action == MountAction::kAnnounceLastPage ||
+         action == MountAction::kDropLastPage;
+}
+
 /// Returns the members that `action` concerns, under their current lease ids.
 std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, const Inode& inode,
                                      MountAction action) {
   const NodeContext& context = shard.get_context();
   Users nodes = inode.writers;
-  if (action != MountAction::kWriteBack) {
+  if (!concerns_only_writers(action)) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
     // A store of two nodes does not list its readers.
     if (context.get_view().get_node_count() <= kMinMemberCount) {

@@ -429,6 +429,18 @@ def test_last_close_is_confirmed(store, tmp_path, steps):
     assert "warning" not in read_report(tmp_path / "report")["half"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="munmap waits for no RELEASE")
+def test_unmapped_file_is_complete_despite_the_immediate_loss_of_its_node(store, tmp_path):
+    """SIGSTOP extends the time between `munmap` and the daemon's handling of its RELEASE."""
+    steps = ("os.close(descriptor); descriptor = os.open(path, os.O_RDWR);"
+             "os.write(descriptor, b'y'); libc = ctypes.CDLL(None);"
+             "libc.mmap.restype = ctypes.c_void_p;"
+             "address = libc.mmap(None, 100, 3, 1, descriptor, None); os.close(descriptor);"
+             "os.kill(node['pid'], 19); time.sleep(0.1);"
+             "libc.munmap(ctypes.c_void_p(address), 100)")
+    run_writer_on_lost_node(store, tmp_path, [], 100, steps, 0)
+
+
 def test_stage_out_fails_for_a_file_that_a_paused_node_has_open(start_store, tmp_path):
     store = start_store(3)
     (store.mounts[0] / "volume").write_bytes(b"1234")

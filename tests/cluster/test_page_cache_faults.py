@@ -7,14 +7,15 @@ import fcntl
 import mmap
 import os
 import resource
+import select
 import time
 
 import pytest
 
 from support.client import Client, write_file
 from support.expected_failures import require_success
-from support.posix import (CACHE_MODES, CACHED_MODE, MIB, expect_errno, map_file, open_descriptor,
-                           transfer_asynchronously)
+from support.posix import (CACHE_MODES, CACHED_MODE, KERNEL_VERSION, MIB, expect_errno, map_file,
+                           open_descriptor, transfer_asynchronously)
 from support.system import wait_until
 
 pytest_plugins = ["fault_fixtures"]
@@ -182,9 +183,18 @@ def test_dirty_page_outlasts_a_partition_beyond_the_io_timeout(start_cluster):
     assert path.read_bytes() == b"Xld"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the invalidation waits for the writeback of the dirty page")
-def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster):
+def store_byte(offset):
+    mappings[0][offset] = ord("X")
+
+
+@pytest.mark.parametrize("is_dirty", [
+    pytest.param(False, id="clean", marks=pytest.mark.xfail(
+        KERNEL_VERSION < (6, 5), strict=True, raises=AssertionError, reason="no cachestat")),
+    pytest.param(True, id="dirty", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the invalidation waits for a writeback")),
+])
+def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster, is_dirty):
+    """The first page is dirty, and `is_dirty` applies to the second."""
     with require_success():
         cluster = start_cluster(node_count=3)
     path = cluster.nodes[0].mount / "file"
@@ -194,15 +204,75 @@ def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster):
         assert writer.call(count_resident_pages, mmap.PAGESIZE) == 1
         cluster.disconnected_ranks.add(2)
         writer.call(store_first_byte)
+        if is_dirty:
+            writer.call(store_byte, -1)
         cluster.network.isolate_nodes([2])
         try:
             with open_descriptor(path, os.O_WRONLY) as descriptor:
                 os.pwrite(descriptor, b"new", mmap.PAGESIZE)
             time.sleep(1)  # Exceeds the 250 ms for which a clean writable mapping stays cached.
+            if not is_dirty and KERNEL_VERSION >= (6, 5):
+                wait_until(lambda: writer.call(count_resident_pages, mmap.PAGESIZE) == 0, 20)
             page_count = writer.call(count_resident_pages, mmap.PAGESIZE)
         finally:
             cluster.network.heal_partitions()
     assert page_count == 0
+
+
+def store_and_keep_descriptor():
+    descriptor = os.open("file", os.O_RDWR)
+    mappings.append(mmap.mmap(descriptor, 0))
+    store_first_byte()
+    return descriptor
+
+
+@pytest.mark.parametrize("call", ["msync", "close"])
+def test_call_on_an_isolated_node_starts_the_timeout_of_its_writeback(start_cluster, call):
+    """Without a waiting call, the writeback of the dropped page would start after 35 s."""
+    cluster = start_cluster(node_count=3, daemon_options=("--io-timeout", "1s"))
+    (cluster.nodes[0].mount / "file").write_bytes(b"old")
+    with Client(cluster.nodes[2].mount) as writer:
+        descriptor = writer.call(store_and_keep_descriptor)
+        cluster.disconnected_ranks.add(2)
+        cluster.network.isolate_nodes([2])
+        start_time = time.monotonic()
+        try:
+            time.sleep(3)  # The lease expires.
+            with expect_errno(errno.EIO):
+                writer.call(*([sync_mapping] if call == "msync" else [os.close, descriptor]))
+            duration = time.monotonic() - start_time
+        finally:
+            cluster.network.heal_partitions()
+    assert duration < 35
+
+
+def wait_for_sync_of_child(timeout):
+    """Returns whether the `msync` of a forked child has returned within `timeout` seconds."""
+    reader, writer = os.pipe()
+    if os.fork() == 0:
+        with contextlib.suppress(OSError):
+            sync_mapping()
+        os.write(writer, b"x")
+        os._exit(0)
+    return bool(select.select([reader], [], [], timeout)[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request names the child")
+def test_msync_of_an_inherited_mapping_starts_the_timeout_of_its_writeback(start_cluster):
+    with require_success():
+        cluster = start_cluster(node_count=3, daemon_options=("--io-timeout", "1s"))
+    (cluster.nodes[0].mount / "file").write_bytes(b"old")
+    with Client(cluster.nodes[2].mount) as writer, require_success():
+        writer.call(store_and_keep_descriptor)
+        cluster.disconnected_ranks.add(2)
+        cluster.network.isolate_nodes([2])
+        try:
+            time.sleep(3)  # The lease expires.
+            has_returned = writer.call(wait_for_sync_of_child, 8)
+        finally:
+            cluster.network.heal_partitions()
+        writer.call(os.wait)
+    assert has_returned
 
 
 def test_mapping_sees_a_close_during_a_pause_of_one_of_two_nodes(start_store):

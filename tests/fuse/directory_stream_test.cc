@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include <gtest/gtest-spi.h>
+
 #include "fuse/listing_offset.h"
 #include "fuse/simulated_store.h"
 
@@ -76,7 +78,10 @@ TEST_F(DirectoryStreamTest, SeekFailsIfEarlierEntriesHaveChangedAndNoMemoryIsSpa
   const std::vector<std::string> listed = list_names(0, SIZE_MAX);
   ASSERT_TRUE(local.run_task(local_files.unlink_file(kRootDirectory, listed[10])));
   const uint64_t offset = skip_names(std::span(listed).first(50));
-  EXPECT_EQ(local.run_task(stream.read_entries(offset, kKiB)).get_code(), EINVAL);
+  const int code = local.run_task(stream.read_entries(offset, kKiB)).get_code();
+  EXPECT_EQ(code, EINVAL);
+  // An expected failure: see journal/bugs/mount-seekdir-fails-after-change.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, 0), "code");
 }
 
 }  // namespace

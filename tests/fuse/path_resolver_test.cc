@@ -1,5 +1,7 @@
 #include "fuse/path_resolver.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "fuse/simulated_store.h"
 
 namespace mayfly {
@@ -58,6 +60,16 @@ TEST_F(PathResolverTest, HiddenCallersDoNotEndEachOthersRetries) {
   EXPECT_TRUE(is_freed(id));
   create_file("name");
   EXPECT_TRUE(is_freed(look_up_and_unlink(kHiddenCaller)));
+}
+
+// An expected failure: see journal/bugs/mount-hidden-lookup-keeps-space.md.
+TEST_F(PathResolverTest, FinishedCallOfAHiddenCallerPinsNothing) {
+  constexpr Caller kHiddenCaller = {.thread = 0};
+  create_file("name");
+  resolver.begin_retry(kHiddenCaller);
+  const FileId id = look_up_and_unlink(kHiddenCaller);
+  local.get_executor().post([&] { resolver.end_retry(kHiddenCaller); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_freed(id)), "is_freed");
 }
 
 TEST_F(PathResolverTest, RetryRemembersAFreedSymlink) {

@@ -1,0 +1,13 @@
+# A `read` below the old size did not raise the kernel's size
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** 10 of 10 runs in the direct mode, if the node had no cached page of the file. After another node's unclosed
+  extension and a local `read`, a mapping lost stores or raised `SIGBUS`, and `sendfile` ended early. After a local truncate,
+  even a `read` of the new bytes did not help.
+- **Cause:** a `read` revalidated such a file only if it ended beyond the size of the last revalidation.
+- **Fix:** it also does so if the inode has changed since.
+- **Test:** `test_read_below_the_old_size_updates_the_size` in `tests/cluster/test_mapping_updates.py`.
+- **Cost:** as in the cached mode, each `read` of a file that another node has open for writing sends a request to its
+  primary, which can poll the writers.
