@@ -61,7 +61,9 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   context_.log.request_changes(request.epoch, sender);
   if (request.exited_predecessor)
     context_.processes.record_exit(sender, *request.exited_predecessor);
-  const Incarnation sender_incarnation = request.incarnation;
+  const auto has_predecessor = [this, sender, incarnation = request.incarnation] {
+    return context_.view.is_member(sender) && context_.view.get_incarnation(sender) < incarnation;
+  };
   const std::optional<AbstentionToken> abstention = consensus_.renew_abstention(sender, request);
   bool is_granted = false;
   if (consensus_.is_last_voter()) {
@@ -79,7 +81,10 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
     const std::pair lease(sender, request.lease_id);
     const std::shared_ptr<Batch> batch = open_batch_;
     batch->requests[sender] = std::move(request);
-    co_await batch->completed.wait(context_.executor.get_time() + context_.options.lease_duration);
+    // Without a quorum no batch completes. A restarted sender must still learn of its predecessor,
+    // and its call times out after `lease_duration`.
+    const Duration timeout = context_.options.lease_duration / (has_predecessor() ? 2 : 1);
+    co_await batch->completed.wait(context_.executor.get_time() + timeout);
     is_granted = batch->granted.contains(lease);
   } else if (const std::optional<NodeId> leader = context_.leader_tracker.get_active_leader();
              leader && context_.log.can_vote() && request.lease_id != LeaseId{}) {
@@ -87,9 +92,9 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   }
   RenewalRequest::Reply reply{context_.log.get_epoch(), is_granted,
                               context_.leader_tracker.get_active_leader()};
-  const Incarnation member_incarnation = context_.view.get_incarnation(sender);
-  if (context_.view.is_member(sender) && member_incarnation < sender_incarnation) {
-    reply.predecessor = {sender, member_incarnation, context_.log.get_address(sender)};
+  if (has_predecessor()) {
+    reply.predecessor = {sender, context_.view.get_incarnation(sender),
+                         context_.log.get_address(sender)};
   }
   co_return reply;
 }

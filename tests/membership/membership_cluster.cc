@@ -69,14 +69,22 @@ void MembershipCluster::start_node(NodeId node, bool knows_predecessor_exit) {
   NodeState& state = nodes_[node.value];
   std::optional<Incarnation> exited_predecessor;
   if (knows_predecessor_exit) exited_predecessor = {state.start_count - 1};
+  // As in a node table, a second restart has replaced the address of the first incarnation.
+  std::vector<std::string> first_addresses(nodes_.size(), "address");
+  if (state.start_count > 1) first_addresses[node.value].clear();
+  const auto has_predecessor_exited = [=](const std::string& address) {
+    return knows_predecessor_exit && !address.empty();
+  };
   state.process = std::make_unique<Process>(*this, node, TransportRole::kDaemon);
   state.process->membership = create_membership(
       get_executor(node), get_endpoint(node),
       {.host_indexes = std::vector<uint32_t>(nodes_.size()),
        .shard_count = 4 * options_.node_count,
        .incarnation = {state.start_count++},
+       .address = "address",
        .exited_predecessor = exited_predecessor,
-       .has_predecessor_exited = [=](const std::string&) { return knows_predecessor_exit; },
+       .first_addresses = std::move(first_addresses),
+       .has_predecessor_exited = has_predecessor_exited,
        .get_processor_time = std::bind_front(&MembershipCluster::get_processor_time, this, node)});
   get_membership(node).add_observer([this, node](const ViewChange& change, auto shards) {
     record_change(get_view(node), change);
