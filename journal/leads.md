@@ -30,6 +30,7 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | The report of a job with only a checkpoint fails `verify` | Reproduced, and as documented: checkpoint files are not in the report, and an empty report fails. `mayfly recover` checks a checkpoint |
 | `umask 277` fails the bring-up | Only without root, where no program can write into a directory that it creates. It left a directory, which is [fixed](bugs/operation-umask-leaves-state-directory.md) |
 | Checkpoints on real NFS | No failure in 8 random jobs. One of 4 server faults showed [a bug, now fixed](bugs/staging-withdrawn-export-discards-results.md) |
+| A lock's fence outlasted its owner's `close` during a second fault | [Fixed](bugs/core-fence-outlasts-close.md) |
 | A copy within the archive ignores `--archive-bandwidth` | [Fixed](bugs/staging-duplicate-ignores-bandwidth.md) |
 | A `fence-*` directory remains on NFS after an eviction | [Fixed](bugs/staging-resumed-writer-leaves-fence.md) for the one way that was found |
 | `down` leaves a daemon that was replaced on another host, whose `status` says `ready` | [Fixed](bugs/operation-replaced-daemon-outlives-store.md). `status` describes the store, not the local daemon |
@@ -38,7 +39,6 @@ Independent testers (models) had seen these once, or only reasoned about them.
 
 Independent testers (models) saw these once, or read them in the source. None has a reproducer.
 
-- A lock's fence outlasted its owner's `close` by 2.5 s during a second fault, and gave `EIO`.
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
   196 repetitions passed.
 - A stage-out found a damaged file after faults in a store that was 90% full. The cause was not traced.

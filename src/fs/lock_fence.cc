@@ -123,6 +123,7 @@ Status check_fence(const Client& client, CallingProcess process) {
   for (const auto& [id, file] : client.files_with_stale_locks) {
     for (const LockHolder& holder : file->activity->lock_holders) {
       if (!holder.session || session.value_or(*holder.session) != holder.session) continue;
+      if (holder.is_revoked && holder.is_closing) continue;  // A fault can stall its unlock.
       RETURN_IF_ERROR(check_holder(client, *file, holder));
     }
   }

@@ -113,6 +113,22 @@ TEST_P(LockRevocationTest, FenceCoversTheSessionInEveryFileUntilTheUnlock) {
   EXPECT_EQ(write_data(), 0);
 }
 
+TEST(LockFenceTest, CloseEndsTheFenceWhileItsUnlockIsStalled) {
+  LockFileScenario scenario;
+  TestCluster& cluster = scenario.cluster;
+  scenario.holder.set_lock(scenario.handle, kExclusiveFlock).get();
+  scenario.revoke_lock();
+  cluster.rejoin_node(kClient);
+  ASSERT_EQ(scenario.write_data(), EIO);
+  cluster.filter_requests<SetLock>(kClient, FrameAction::kDrop);
+  const auto close = scenario.holder.close_file(scenario.handle);
+  cluster.run_for(2500ms);
+  ASSERT_FALSE(close.is_ready());
+  EXPECT_EQ(scenario.write_data(), 0);
+  cluster.clear_filters();
+  EXPECT_EQ(close.get_code(), 0);
+}
+
 TEST(LockFenceTest, WriteInFlightAtThePauseIsNotRepeatedAfterARevocation) {
   const auto load_result = [](LockType type) {
     LockFileScenario scenario;
