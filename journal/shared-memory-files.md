@@ -31,4 +31,5 @@ next node once the first has closed the database.
 
 - A program that shares memory without such a lock, or with `flock`. It gets close-to-open mappings.
 - An LMDB process that joins at the moment when the last one on its node leaves. It skips the
-  initialization, and so the lock call that reserves the file (reasoned only).
+  initialization, and so the lock call that reserves the file. This was only reasoned, and later
+  [shown and fixed](bugs/mount-lmdb-loses-commits.md).

@@ -9,6 +9,9 @@ namespace {
 
 constexpr FileLock kReservation = {{LockKind::kSharedMemory}, {LockType::kExclusive}};
 
+/// The first bytes of LMDB's lock file, on whose byte 0 each process keeps its presence lock.
+constexpr uint32_t kLmdbMagic = 0xBEEFC0DE;
+
 bool contains_offset(const LockRange& range, uint64_t offset) {
   return range.begin <= offset && offset < range.end;
 }
@@ -44,6 +47,10 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
   ever_locked_files_.insert(file.id);
 
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
+  if (const Status reserved = co_await reserve_lmdb_lock_file(file, lock); !reserved) {
+    CO_RETURN_IF_ERROR(co_await undo_lock(file, lock));
+    co_return reserved;
+  }
   CO_RETURN_IF_ERROR(co_await check_reservation(file, lock, attributes));
   CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(attributes));
   co_return co_await revalidate_shared_memory(file.id, lock.owner);
@@ -138,6 +145,27 @@ Task<Status> FileLocks::reserve_file(FileId file) {
   co_return status.get_code() == EAGAIN ? Status(refuse_lock(file)) : status;
 }
 
+/// Reserves `file` if `lock`, which has been granted, is the presence lock of an LMDB process.
+Task<Status> FileLocks::reserve_lmdb_lock_file(KernelFile file, FileLock lock) {
+  if (!file.is_read_write || lock.range.type != LockType::kShared || lock.range.end != 1 ||
+      !keeps_presence_lock(file.id, lock) || files_.at(file.id).reservation) {
+    co_return {};
+  }
+  uint32_t magic = 0;
+  {
+    CO_ASSIGN_OR_RETURN(const ReadResult header,
+                        co_await file_system_.read_for_comparison(file.handle, 0, sizeof(magic)));
+    copy_blocks(header.blocks, 0, std::as_writable_bytes(std::span(&magic, 1)));
+  }
+  if (magic != kLmdbMagic || !keeps_presence_lock(file.id, lock)) co_return {};
+  co_return co_await reserve_file(file.id);
+}
+
+Task<Status> FileLocks::undo_lock(KernelFile file, FileLock lock) {
+  lock.range.type = LockType::kUnlocked;
+  return apply_lock(file, lock, {});
+}
+
 /// Releases `lock` again if its owner has a presence lock and another node has the reservation.
 Task<Status> FileLocks::check_reservation(KernelFile file, FileLock lock, Attributes attributes) {
   const bool has_remote_writer =
@@ -147,8 +175,7 @@ Task<Status> FileLocks::check_reservation(KernelFile file, FileLock lock, Attrib
   }
   const auto conflict = co_await file_system_.test_lock(file.handle, kReservation);
   if (conflict && !*conflict) co_return {};
-  lock.range.type = LockType::kUnlocked;
-  CO_RETURN_IF_ERROR(co_await apply_lock(file, lock, {}));
+  CO_RETURN_IF_ERROR(co_await undo_lock(file, lock));
   co_return conflict ? refuse_lock(file.id) : conflict.get_error();
 }
 

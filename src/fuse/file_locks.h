@@ -15,7 +15,8 @@ namespace mayfly {
 /// its *presence lock*, which tells a newcomer not to initialize the memory. A node that has
 /// modified a file through a mapping under a presence lock *reserves* the file until its last
 /// presence lock ends. On other nodes, a lock request of an owner with a presence lock then fails
-/// with ENOLCK.
+/// with ENOLCK. An LMDB process that joins makes no lock call after its stores, so its node
+/// reserves the file when it grants the presence lock.
 class FileLocks {
  public:
   FileLocks(FileSystem& file_system, PageCache& page_cache)
@@ -54,6 +55,8 @@ class FileLocks {
   Task<Status> apply_lock(KernelFile file, FileLock lock, std::stop_token wait);
   Task<Status> revalidate_shared_memory(FileId locked_file, LockOwner owner);
   Task<Status> reserve_file(FileId file);
+  Task<Status> reserve_lmdb_lock_file(KernelFile file, FileLock lock);
+  Task<Status> undo_lock(KernelFile file, FileLock lock);
   Task<Status> check_reservation(KernelFile file, FileLock lock, Attributes attributes);
   Task<> release_unused_reservation(FileId file);
 

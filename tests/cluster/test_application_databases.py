@@ -2,11 +2,13 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import re
 import subprocess
 import sys
 
+import lmdb
 import pytest
 
 from support.system import PRELOAD_PREFIX
@@ -118,3 +120,14 @@ def test_short_wal_connections_on_all_nodes_lose_no_commit(paths, command_prefix
     assert count_rows() == 0
     clients = [start_client(command_prefix, SQLITE_RECONNECTING_CLIENT, path) for path in paths]
     assert 0 < sum(int(client.communicate()[0]) for client in clients) <= count_rows()
+
+
+def test_process_that_joins_as_the_last_user_leaves_reserves_the_file(paths, command_prefix):
+    """The test takes the lock of such an LMDB process, which skips the initialization."""
+    lmdb.open(str(paths[0])).close()
+    with open(paths[1] / "lock.mdb", "r+b") as lock_file:
+        fcntl.lockf(lock_file, fcntl.LOCK_SH, 1)
+        with start_client(command_prefix, LMDB_CLIENT, paths[2]) as remote:
+            assert os.strerror(errno.ENOLCK) in commit_rows([remote], 1)[0]
+    with start_client(command_prefix, LMDB_CLIENT, paths[2]) as client:
+        assert commit_rows([client], 1) == ["1"]
