@@ -48,6 +48,16 @@ def find_pending_tasks(
             if not {get_image_name("normalized", index) for index in indices} <= work_names]
 
 
+def remove_finished_checkpoints(root: Path, geometry: Geometry, scan_index: int,
+                                result_names: set[str]) -> None:
+    """A restart can get a slab's results together with a checkpoint that precedes them."""
+    checkpoint_names = list_scan_files(root / "checkpoints", scan_index)
+    for rows in split_range(geometry.row_count, ROWS_PER_SLAB):
+        name = get_image_name("checkpoint", rows.start)
+        if name in checkpoint_names and get_result_names(geometry, rows) <= result_names:
+            (get_scan_directory(root / "checkpoints", scan_index) / name).unlink(missing_ok=True)
+
+
 def write_plan(stage: str, root: Path, earlier_results: Path | None) -> None:
     geometry = Geometry.load(root / "raw")
     tasks = []
@@ -55,6 +65,7 @@ def write_plan(stage: str, root: Path, earlier_results: Path | None) -> None:
         result_names = list_scan_files(root / "results", scan_index)
         if earlier_results:
             result_names |= list_scan_files(earlier_results, scan_index)
+        remove_finished_checkpoints(root, geometry, scan_index, result_names)
         work_names = list_scan_files(root / "work", scan_index)
         tasks += [(scan_index, items.start, items.stop)
                   for items in find_pending_tasks(stage, geometry, result_names, work_names)]

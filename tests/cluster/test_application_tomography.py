@@ -12,6 +12,7 @@ import pytest
 import tifffile
 
 from application_fixtures import CLIENT_LAYOUTS
+from support.precopies import write_contents
 from support.system import BIN_DIRECTORY, REPOSITORY_DIRECTORY, signal_processes, wait_until
 
 pytest_plugins = ["application_fixtures"]
@@ -63,6 +64,16 @@ def test_pipeline_fails_if_workers_exit_with_0_and_write_nothing(tmp_path):
     result = subprocess.run(pipeline, capture_output=True, text=True)
     assert result.returncode == 1
     assert result.stderr == "Stage normalize made no progress in 3 attempts\n"
+
+
+def test_planner_removes_the_checkpoints_of_finished_slabs(tmp_path):
+    subprocess.run([sys.executable, "simulate_scans.py", tmp_path / "raw", "--rows=32"], check=True)
+    checkpoints = tmp_path / "checkpoints/scan_00000"
+    write_contents(checkpoints, {"checkpoint_00000.tiff": b"", "checkpoint_00016.tiff": b""})
+    write_contents(tmp_path / "earlier/scan_00000", {"volume_00000.tiff": b""})
+    subprocess.run([sys.executable, "planner.py", tmp_path, "reconstruct", tmp_path / "earlier"],
+                   check=True)
+    assert os.listdir(checkpoints) == ["checkpoint_00016.tiff"]
 
 
 class NightlyJob:
