@@ -40,5 +40,6 @@ Independent testers (models) had seen these once, or only reasoned about them.
 Independent testers (models) saw these once, or read them in the source. None has a reproducer.
 
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
-  196 repetitions passed.
+  196 repetitions passed. A review found such a window only for
+  [a moved checkpoint](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md).
 - A stage-out found a damaged file after faults in a store that was 90% full. The cause was not traced.

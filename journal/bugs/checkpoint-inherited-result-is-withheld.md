@@ -3,8 +3,8 @@
 State: open
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** The resumed job lacks it, and verifies with a warning that names the copy in `.mayfly-partial` (2 of
-  2 runs).
+- **Symptom:** The resumed job lacks it, and [fails](checkpoint-withheld-result-counts-as-success.md) with a message
+  that names the copy in `.mayfly-partial`. An empty result only gets a warning.
 - **Cause:** The store cannot tell an idle child from one that will still write.
 - **Fix:** None.
 - **Test:** `tests/cluster/test_checkpoint_limits.py::test_restart_publishes_a_result_that_an_idle_child_has_open`,

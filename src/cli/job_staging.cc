@@ -67,6 +67,22 @@ std::vector<StagedInput> select_copied_inputs(const std::vector<Transfer>& stage
   return inputs;
 }
 
+/// Returns where the stage-outs of `plan` put the checkpoint directories that they enclose.
+std::vector<std::string> list_checkpoint_destinations(const StageOutPlan& plan) {
+  std::vector<std::string> directories;
+  for (const Transfer& checkpoint : plan.transfers) {
+    for (const Transfer& stage_out : plan.transfers) {
+      if (!checkpoint.is_checkpoint || stage_out.is_checkpoint ||
+          !is_path_within(checkpoint.store_path.substr(1), stage_out.store_path.substr(1)))
+        continue;
+      directories.push_back(
+          join_path(stage_out.archive_directory,
+                    strip_directory(checkpoint.store_path, stage_out.store_path)));
+    }
+  }
+  return directories;
+}
+
 Result<std::optional<staging::Manifest>> load_manifest(const Transfer& checkpoint,
                                                        const StageOutPlan& plan) {
   return staging::CheckpointDirectory(checkpoint.archive_directory, plan.drain_id)
@@ -295,6 +311,7 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() {
   // Slurm starts a requeued job only after its earlier processes have ended, or their node has.
   if (std::getenv("SLURM_RESTART_COUNT") != nullptr)
     options.requeued_job_id = plan_.scheduler_job_id;
+  options.restored_directories = list_checkpoint_destinations(plan_);
   std::vector<Transfer> restores;
   for (const Transfer& transfer : plan_.transfers) {
     if (!transfer.is_checkpoint) continue;

@@ -88,6 +88,7 @@ class CloseTracker {
 
   void add_to_report(SyncReport& report) const {
     report.has_unclosed_writes = has_modified_handles();
+    report.has_open_writes = unclosed_handle_count_ > 0;
     report.open_serial = open_serial_;
     report.open_state = open_state_;
     if (first_appends_.empty()) return;

@@ -23,6 +23,7 @@ struct SyncReport {
   uint64_t announced_serial = 0;
   bool has_unsynced_writes = false;
   bool has_unclosed_writes = false;  ///< A handle that has modified the file is unreleased.
+  bool has_open_writes = false;      ///< No close of a descriptor has followed those either.
   uint64_t open_serial = 0;          ///< Of the last change of `open_state`, or 0.
   OpenState open_state = OpenState::kUnknown;
   /// If all unclosed writes are appends, the offset of the first, and otherwise 0.

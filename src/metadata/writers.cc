@@ -273,6 +273,7 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
     poll.has_unsynced_writes |=
         reply.sync.has_unsynced_writes && !is_bug_planted("unsynced_writes_not_polled");
     if (!reply.sync.has_unclosed_writes) continue;
+    poll.has_open_writes |= reply.sync.has_open_writes;
     const uint64_t closed_size =
         reply.sync.generation == inode.generation ? reply.sync.closed_size : 0;
     const bool is_first = !std::exchange(poll.has_unclosed_writes, true);
@@ -285,6 +286,8 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
   }
   // The creator cannot report a create whose reply is on its way.
   poll.has_unsynced_writes |= inode.sync_count == 0 && inode.lost_writers.empty();
+  if (poll.has_unclosed_writes && !poll.has_open_writes && !poll.has_unsynced_writes)
+    poll.closed_size = kUnconfirmedClosedSize;
   co_return co_await rebuild_size(shard, file, inode, active_writers, poll, published_writers);
 }
 

@@ -13,6 +13,7 @@
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
 #include "staging/precopy_recovery.h"
+#include "staging/progress.h"
 #include "staging/report_reader.h"
 #include "staging/temporary_name.h"
 
@@ -23,6 +24,7 @@ namespace {
 constexpr const char* kCarriedIndexSuffix = "-index";
 /// Of its lines with the `AttemptIds`.
 constexpr std::string_view kOwnerPrefix = "owner ";
+constexpr size_t kMaxNamedResultCount = 16;
 
 std::optional<std::string> find_carried_path(const std::string& report_path) {
   const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
@@ -33,11 +35,22 @@ std::string get_result_list_path(const std::string& control_directory) {
   return join_path(control_directory, "results.jsonl");
 }
 
+std::string get_file_path(const ReportLine& line) {
+  return join_path(line.archive_directory, line.record.path);
+}
+
+bool is_withheld_result(const ReportLine& line) {
+  return line.record.warning == staging::kWithheldResultWarning;
+}
+
 /// A failed line leaves the archive's file, and thus its earlier line, as it was. The line of an
 /// unpublished precopy precedes that of its own attempt's file, and a later attempt's replaces it.
 void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
                             const LineHandler& on_line) {
   if (line.record.error || !known_paths.add_path(line)) return;
+  if (is_withheld_result(line) &&
+      get_posix_archive().get_attributes(get_file_path(line)).get_code() == ENOENT)
+    return;
   const auto final_path = staging::find_unpublished_path(line.record.path);
   if (final_path && known_paths.contains_path(join_path(line.archive_directory, *final_path)))
     return;
@@ -279,8 +292,8 @@ Status prune_result_list(const std::string& control_directory) {
   const Status status = write_report_files({path}, [&](const LineHandler& on_line) {
     PathSet known_paths;
     return read_new_verified_lines(path, known_paths, [&](const ReportLine& line) {
-      const std::string file = join_path(line.archive_directory, line.record.path);
-      if (get_posix_archive().get_attributes(file).get_code() != ENOENT) on_line(line);
+      if (get_posix_archive().get_attributes(get_file_path(line)).get_code() != ENOENT)
+        on_line(line);
     });
   });
   // A full archive must not prevent the job.
@@ -329,6 +342,24 @@ Status read_with_carried_lines(const std::string& report_path, const std::string
                                                         EntryType::kRegular, status.get_error())});
   }
   return {};
+}
+
+Status check_withheld_results(const std::string& report_path, const std::string& control_directory,
+                              const LineSource& lines, absl::FunctionRef<void()> on_progress) {
+  std::vector<std::string> paths;
+  size_t result_count = 0;
+  RETURN_IF_ERROR(
+      read_with_carried_lines(report_path, control_directory, lines, [&](const ReportLine& line) {
+        on_progress();
+        if (is_withheld_result(line) && ++result_count <= kMaxNamedResultCount)
+          paths.push_back(get_file_path(line));
+      }));
+  if (result_count == 0) return {};
+  return make_error(kFileNotClosed,
+                    "the archive lacks {} that an earlier attempt may have closed; move each "
+                    "complete copy to its name, and delete the others: {:?}{}",
+                    format_count(result_count, "result"), fmt::join(paths, ", "),
+                    result_count == paths.size() ? "" : ", ...");
 }
 
 }  // namespace mayfly

@@ -4,6 +4,8 @@
 // its report has to carry their lines. From the first attempt until one succeeds, those lines are
 // in REPORT.carried. All functions block, and do nothing if `report_path` is empty or a stream.
 
+#include <absl/functional/function_ref.h>
+
 #include "staging/report_writer.h"
 
 namespace mayfly {
@@ -62,5 +64,10 @@ Status remove_carried_lines(const std::string& report_path);
 /// a stream, they are the result list of `control_directory`, unless that is empty too.
 Status read_with_carried_lines(const std::string& report_path, const std::string& control_directory,
                                const LineSource& lines, const LineHandler& on_line);
+
+/// Fails with kFileNotClosed if those carried lines have a result that a restart has set aside
+/// although it may have been closed, and whose copy the user has neither moved nor deleted.
+Status check_withheld_results(const std::string& report_path, const std::string& control_directory,
+                              const LineSource& lines, absl::FunctionRef<void()> on_progress);
 
 }  // namespace mayfly

@@ -149,6 +149,41 @@ Result<std::set<std::string>> CheckpointInputs::read_listing(const std::string& 
   return paths;
 }
 
+/// Fails if the checkpoint lacks an input that an earlier job may have had. Only the manifest says
+/// whether that job has removed it, or the commit precedes it.
+Status CheckpointInputs::check_unaccounted_inputs() const {
+  std::set<std::string> listed_paths;
+  const auto add_listing = [&](const ListedEntry& entry) -> Status {
+    if (!entry.name.starts_with(kListingPrefix) || entry.name.ends_with(".new")) return {};
+    ASSIGN_OR_RETURN(std::set<std::string> paths, read_listing(entry.name));
+    listed_paths.merge(paths);
+    return {};
+  };
+  RETURN_IF_ERROR(staging::ignore_error(
+      staging::visit_entries(get_posix_archive(), get_control_directory(), add_listing), ENOENT));
+  if (listed_paths.empty()) return {};
+  for (const Input& input : inputs_) {
+    std::set<std::string> restored_directories = {""};
+    for (const auto& [path, is_directory] : input.entries) {
+      if (!restored_directories.contains(get_parent_path(path))) continue;
+      const file_type type = get_file_type(join_path(checkpoint_.archive_directory, path));
+      if (type == file_type::directory) restored_directories.insert(path);
+      const std::string input_path = join_path(input.directory, path);
+      // No listing has the files that the last job has staged out into the input.
+      if (type != file_type::not_found || !(is_in_place_ || listed_paths.contains(input_path)))
+        continue;
+      return make_error(
+          EINVAL,
+          "the checkpoint {:?} has no manifest, and lacks the input {:?}, which a job "
+          "may have removed; move such files out of the input, or delete {:?} to "
+          "stage them all in",
+          checkpoint_.archive_directory, input_path,
+          join_path(get_control_directory(), fmt::format("{}*", kListingPrefix)));
+    }
+  }
+  return {};
+}
+
 /// Lists the entries that `known_paths` lacks.
 Status CheckpointInputs::write_listing(const std::string& name,
                                        const std::set<std::string>& known_paths) const {
@@ -255,7 +290,8 @@ Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins
       stage_ins[input.stage_in_index].filter.excluded_paths.push_back(
           join_path(input.prefix, path));
   }
-  if (digest_ == 0 || !manifest || manifest->input_digest == 0) return {};
+  if (!manifest) return check_unaccounted_inputs();
+  if (digest_ == 0 || manifest->input_digest == 0) return {};
   // An in-place input may have the generation that a failed attempt has staged out.
   if (manifest->is_emptied && !is_in_place_) return {};
   // The recovery has found all committed files or none. Without them the job starts afresh.

@@ -34,6 +34,7 @@ class CheckpointInputs {
 
   /// Makes `stage_ins`, which are those of `list_inputs`, leave out what the restore of
   /// `manifest` is responsible for. They still copy what the user has added since its commit.
+  /// Without `manifest`, it fails if they would copy a path that a job may have removed.
   Status exclude_restored_files(std::vector<Transfer>& stage_ins,
                                 const std::optional<staging::Manifest>& manifest);
 
@@ -59,6 +60,7 @@ class CheckpointInputs {
   void add_remote_file(const Transfer& stage_in, Input& input, const std::string& path);
   std::vector<std::string> list_replaced_entries(
       const Input& input, const std::optional<staging::Manifest>& manifest) const;
+  Status check_unaccounted_inputs() const;
   Result<std::set<std::string>> read_listing(const std::string& name) const;
   Status write_listing(const std::string& name, const std::set<std::string>& known_paths) const;
   uint64_t compute_empty_digest() const;

@@ -84,14 +84,16 @@ class FinalStageOut {
       if (state.needs_listing) co_await list_missing_files(state);
       co_await confirm_publication(state);
     }
-    const Status conflict_status = co_await save_conflicting_files();
+    Status copy_status = co_await save_conflicting_files();
     if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
     if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
     co_await driver_.run_callback([this] { show_warnings_and_failures(); });
     if (is_bug_planted("journals_removed_before_report")) co_await remove_precopies(states_[0]);
+    if (copy_status && sum_counts().failure_count == 0)
+      copy_status = co_await check_earlier_results();
     const Status report_status = co_await write_reports();
     const bool has_result_lists = co_await update_result_lists();
-    const StageOutOutcome outcome{describe_outcome(report_status ? conflict_status : report_status),
+    const StageOutOutcome outcome{describe_outcome(report_status ? copy_status : report_status),
                                   sum_counts()};
     const bool has_succeeded = outcome.status && plan_.unfinished_cause.empty();
     const bool has_report = report_status && !plan_.report_paths.report.empty();
@@ -535,6 +537,23 @@ class FinalStageOut {
                          status.get_error().to_string());
   }
 
+  /// Fails, and marks the job as unfinished, if a restart has withheld a result.
+  Task<Status> check_earlier_results() {
+    const auto checkpoint = std::ranges::find_if(plan_.transfers, &Transfer::is_checkpoint);
+    if (checkpoint == plan_.transfers.end() || !plan_.unfinished_cause.empty() ||
+        wait_.is_archive_hung())
+      co_return {};
+    wait_.begin_operation(checkpoint->precopy_directory, has_fallback());
+    const Status status = co_await call_file_system(
+        checkpoint->precopy_directory,
+        [report_path = plan_.report_paths.report, directory = checkpoint->precopy_directory,
+         lines = get_result_lines()](std::atomic<uint64_t>& step_count) {
+          return check_withheld_results(report_path, directory, lines, [&] { ++step_count; });
+        });
+    if (!status) plan_.unfinished_cause = status.get_error().to_string();
+    co_return status;
+  }
+
   /// Returns false if an update has failed.
   Task<bool> update_result_lists() {
     bool is_complete = true;
@@ -623,7 +642,7 @@ class FinalStageOut {
     return error;
   }
 
-  const StageOutPlan plan_;
+  StageOutPlan plan_;
   StageOutDriver& driver_;
   ArchiveWait wait_;
   std::deque<TransferState> states_;

@@ -26,9 +26,14 @@ Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(c
 /// of its last closed version.
 std::string get_open_entry_name(const std::string& name) { return name + '/'; }
 
-/// Returns a `Precopy::store_version` for `contents` that no inode has.
-uint64_t get_open_version(const ContentVersion& contents) {
-  return hash_name(encode(contents).bytes) | (uint64_t{1} << 63);
+/// Returns whether the program may have closed `source`, whose writes count as unclosed.
+bool may_be_closed(const Attributes& source) {
+  return source.has_dead_writer() || source.closed_size == kUnconfirmedClosedSize;
+}
+
+/// Returns a `Precopy::store_version` for `contents` of `source` that no inode has.
+uint64_t get_open_version(const ContentVersion& contents, const Attributes& source) {
+  return hash_name(encode(contents).bytes, may_be_closed(source) ? 1 : 0) | (uint64_t{1} << 63);
 }
 
 class PrecopyDirectory final : public StoreDirectory {
@@ -202,7 +207,8 @@ class Precopier final : public Copier {
       records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
                          update.copy.attributes, update.copy.checksum, update.copy.sha256,
                          std::nullopt, update.source.has_unclosed_writes,
-                         update.source.interruption == WriteInterruption::kUnknown,
+                         update.source.interruption == WriteInterruption::kUnknown ||
+                             (update.uses_open_entry && may_be_closed(update.source)),
                          /*keeps_replaced_file=*/false,
                          update.source.interruption == WriteInterruption::kSuperseded});
       records.back().is_first_version =
@@ -312,7 +318,7 @@ class Precopier final : public Copier {
     if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
       co_return Error{kFileNotClosed, "the file's writer died before its first write"};
     }
-    if (source->closed_size == 0 || source->has_dead_writer())
+    if (!source->has_closed_prefix() || source->has_dead_writer())
       co_return co_await copy_contents(batch, entry, *source, false);
     Attributes closed = *source;
     closed.size = source->closed_size;
@@ -345,7 +351,7 @@ class Precopier final : public Copier {
     const bool uses_open_entry = source.has_unclosed_writes || source.has_dead_writer();
     const PrecopyTable::Entry* old = table_.mark_found(
         source.id, batch, uses_open_entry ? get_open_entry_name(entry.name) : entry.name);
-    if (old != nullptr && old->precopy.store_version == get_open_version(contents))
+    if (old != nullptr && old->precopy.store_version == get_open_version(contents, source))
       co_return FileRecord{.method = CopyMethod::kSkipped};
     const uint64_t old_id = old != nullptr ? old->precopy.id : 0;
     CO_RETURN_IF_ERROR(table_.reserve_entries());
@@ -358,7 +364,7 @@ class Precopier final : public Copier {
     }
     if (!copy) co_await unlink_precopy(batch.precopy_location, id);
     CO_RETURN_IF_ERROR(copy);
-    copy->store_version = get_open_version(contents);
+    copy->store_version = get_open_version(contents, source);
     updates_.push_back(
         {source, entry.name, *copy, {{id, *copy, batch.directory_path}}, old_id, uses_open_entry});
     co_return copy->make_record(CopyMethod::kCopied);

@@ -145,11 +145,20 @@ class PrecopyRecovery {
     ASSIGN_OR_RETURN(const std::vector<FileRecord> open_files, list_open_files(candidates));
     results.insert(results.begin(), open_files.begin(), open_files.end());
     RETURN_IF_ERROR(for_each_location([this](const Location& location) {
-      return location.status
-                 ? archive_.sync_directory(location.final_path, {location.original_mode})
-                 : Status();
+      return location.status ? archive_.sync_directory(location.final_path, {}) : Status();
     }));
     return results;
+  }
+
+  /// Gives the directories that `publish_files` has made writable their modes again.
+  Status restore_modes() {
+    for (const auto& [path, location] : locations_ | std::views::reverse) {
+      if (!location.original_mode || !location.status || location.current_path.empty()) continue;
+      ASSIGN_OR_RETURN(const auto current, find_entry(archive_, location.final_path));
+      if (!current || current->preserved.mode == *location.original_mode) continue;
+      RETURN_IF_ERROR(archive_.sync_directory(location.final_path, {location.original_mode}));
+    }
+    return {};
   }
 
   Status remove_hidden_files() {
@@ -376,11 +385,7 @@ class PrecopyRecovery {
     if (!is_root && (record.mode & S_IRWXU) != S_IRWXU) location.provisional_mode = record.mode;
     const auto original = std::ranges::find(original_modes_, journal_path, &ModeRecord::location);
     if (original != original_modes_.end()) location.original_mode = original->mode;
-    if (!hidden) {
-      if (existing && location.status) location.current_path = location.final_path;
-      return {};
-    }
-    location.current_path = hidden_path;
+    // A final stage-out may have published the directory with precopies that a restart needs.
     if (existing && location.status && !is_root &&
         (existing->preserved.mode & S_IRWXU) != S_IRWXU) {
       const uint32_t mode = existing->preserved.mode;
@@ -388,6 +393,11 @@ class PrecopyRecovery {
       std::ignore = write_mode_record(archive_, directory_, {journal_path, mode});
       if (archive_.set_mode(location.final_path, mode | S_IRWXU)) location.original_mode = mode;
     }
+    if (!hidden) {
+      if (existing && location.status) location.current_path = location.final_path;
+      return {};
+    }
+    location.current_path = hidden_path;
     if (existing || !location.status) return {};
     location.status = is_root ? create_ancestors(archive_, location.final_path) : Status();
     if (location.status) location.status = rename_directory(hidden_path, location.final_path);
@@ -572,10 +582,32 @@ class PrecopyRecovery {
            !is_superseded(record, existing) && check_collision(precopy_path, path, existing);
   }
 
+  /// Returns whether the restarted job gets its version of `path` from the checkpoint.
+  bool is_restored(const std::string& path) const {
+    return std::ranges::any_of(options_.restored_directories, [&](const std::string& directory) {
+      return is_path_within(path.substr(1), directory.substr(1));
+    });
+  }
+
+  /// Returns why an earlier version gets the name of `candidate`, or "".
+  std::string_view find_withholding_cause(const Candidate& candidate) const {
+    if (candidate.record->is_open) return "the file was still open or mapped";
+    if (candidate.record->is_unconfirmed && !is_bug_planted("recovery_publishes_partial_files"))
+      return "the file is partial: its writer's node failed before a confirmed close";
+    if (may_precede_earlier_files(candidate))
+      return "the job may not have saved the files that preceded it";
+    return "";
+  }
+
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
                                     bool has_similar_path, std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
+    if (!precopy_path.empty() && candidate.location->status.get_code() == ENOTDIR &&
+        is_restored(path)) {
+      RETURN_IF_ERROR(set_aside(precopy_path, path, "a file has the name of its directory"));
+      return Outcome::kSuperseded;
+    }
     if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
     if (directory_paths_.contains(path)) {
       if (precopy_path.empty()) return Outcome::kMissing;
@@ -606,25 +638,18 @@ class PrecopyRecovery {
       }
     }
     if (precopy_path.empty()) return Outcome::kMissing;
-    if (record.is_unconfirmed && !is_bug_planted("recovery_publishes_partial_files")) {
-      RETURN_IF_ERROR(
-          set_aside(precopy_path, path,
-                    "the file is partial: its writer's node failed before a confirmed close"));
-      return Outcome::kMissing;
-    }
-    if (record.is_open) {
-      RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was still open or mapped"));
-      return Outcome::kMissing;
-    }
-    if (may_precede_earlier_files(candidate)) {
-      RETURN_IF_ERROR(
-          set_aside(precopy_path, path, "the job may not have saved the files that preceded it"));
+    if (const std::string_view cause = find_withholding_cause(candidate); !cause.empty()) {
+      RETURN_IF_ERROR(set_aside(precopy_path, path, cause));
       return Outcome::kMissing;
     }
     if (existing) RETURN_IF_ERROR(check_collision(precopy_path, path, *existing));
     if (claimed_paths_.contains(hash_path(path)) ||
         (existing && is_superseded(record, *existing))) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
+      return Outcome::kSuperseded;
+    }
+    if (existing && existing->type == EntryType::kDirectory && is_restored(path)) {
+      RETURN_IF_ERROR(set_aside(precopy_path, path, "a directory has its name"));
       return Outcome::kSuperseded;
     }
     if (existing && !has_equal_contents && options_.replace_policy == ReplacePolicy::kNone) {
@@ -684,11 +709,14 @@ class PrecopyRecovery {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(kept_path, *kept, *record));
       std::string relative_path = strip_directory(kept_path, archive_directory_);
       if (!is_equal || (!records.empty() && records.back().path == relative_path)) continue;
-      records.push_back({.path = std::move(relative_path),
-                         .size = record->attributes.size,
-                         .checksum = record->checksum,
-                         .sha256 = record->sha256,
-                         .warning = std::string(kOpenFileWarning)});
+      // A shell closes a duplicate of each file's descriptor before the first write.
+      const bool may_be_closed = record->is_unconfirmed && record->attributes.size != 0;
+      records.push_back(
+          {.path = std::move(relative_path),
+           .size = record->attributes.size,
+           .checksum = record->checksum,
+           .sha256 = record->sha256,
+           .warning = std::string(may_be_closed ? kWithheldResultWarning : kOpenFileWarning)});
     }
     return records;
   }
@@ -725,7 +753,9 @@ std::optional<std::string> find_unpublished_path(std::string_view path) {
   const std::string prefix = fmt::format("{}/", kPartialDirectoryName);
   const size_t separator = path.find('/', prefix.size());
   if (!path.starts_with(prefix) || separator == std::string_view::npos) return std::nullopt;
-  return std::string(path.substr(separator + 1));
+  // An open file in a directory that is set aside has the prefix twice.
+  const std::string_view inner_path = path.substr(separator + 1);
+  return find_unpublished_path(inner_path).value_or(std::string(inner_path));
 }
 
 Status recover_precopies(Archive& archive, const std::string& precopy_directory,
@@ -735,11 +765,14 @@ Status recover_precopies(Archive& archive, const std::string& precopy_directory,
   PrecopyRecovery recovery(archive, precopy_directory, options, resolved_directory, claimed_paths,
                            published_paths);
   ASSIGN_OR_RETURN(const std::vector<FileRecord> records, recovery.publish_files());
-  RETURN_IF_ERROR(write_report(records));
+  Status status = write_report(records);
   const size_t failure_count = std::ranges::count_if(
       records, [](const FileRecord& record) { return record.error.has_value(); });
-  if (failure_count == 0) RETURN_IF_ERROR(recovery.get_rename_status());
-  if (failure_count == 0) return recovery.remove_hidden_files();
+  if (status && failure_count == 0) status = recovery.get_rename_status();
+  if (status && failure_count == 0) status = recovery.remove_hidden_files();
+  Status mode_status = recovery.restore_modes();
+  RETURN_IF_ERROR(status);
+  if (failure_count == 0) return mode_status;
   // A caller may repeat the recovery after a fault of the archive.
   const auto fault = std::ranges::find_if(records, is_archive_fault, &FileRecord::error_code);
   return make_error(fault != records.end() ? fault->error_code : EEXIST,

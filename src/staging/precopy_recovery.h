@@ -8,6 +8,11 @@
 
 namespace mayfly::staging {
 
+/// The `FileRecord::warning` of a precopy that is set aside although the program may have closed
+/// its file. Later attempts recognize the record by this text.
+inline constexpr std::string_view kWithheldResultWarning =
+    "not published: the file may be incomplete, or closed while another process had it open";
+
 /// Returns the path that a precopy which is set aside as `path` would have had, or nothing for any
 /// other file. Both are relative to ARCHIVE_DIR.
 std::optional<std::string> find_unpublished_path(std::string_view path);

@@ -150,7 +150,7 @@ class Recovery {
       Status& status = statuses[index];
       if (status && std::ranges::none_of(unfinished_directories,
                                          std::bind_front(are_paths_nested, directories[index]))) {
-        status = remove_precopy_directory(archive_, stage_outs_[index].directory);
+        status = remove_stage_out(stage_outs_[index].directory);
       }
       if (status) continue;
       unfinished_directories.push_back(directories[index]);
@@ -183,6 +183,17 @@ class Recovery {
       }
     }
     return lock_directory(control_directory);
+  }
+
+  /// A link to a missing `directory` would fail the next restart, and `directory` cannot find a
+  /// checkpoint that has moved without it.
+  Status remove_stage_out(const std::string& directory) {
+    for (const ControlLink& link : links_) {
+      if (get_last_component(link.target) != get_last_component(directory)) continue;
+      RETURN_IF_ERROR(ignore_error(archive_.unlink_file(link.path), ENOENT));
+      RETURN_IF_ERROR(archive_.sync_directory(get_parent_path(link.path), {}));
+    }
+    return remove_precopy_directory(archive_, directory);
   }
 
   /// Completes the removal of `directory`, which has no job file, unless a job is creating it.

@@ -24,6 +24,9 @@ struct RecoveryOptions {
   std::string report_path;  ///< If empty, a report goes to its job's path or to ARCHIVE_DIR.
   /// The job's report path is the restarted job's now, and a job without a report needs none.
   bool precedes_restart = false;
+  /// The archive directories to which the restarted job stages out what it restores from the
+  /// checkpoint. A precopy below them is set aside if a file or directory is in its way.
+  std::vector<std::string> restored_directories;
   size_t thread_count = 32;  ///< They mostly wait for the archive.
   std::FILE* output = stderr;
   ClientRuntime runtime = make_system_client_runtime();

@@ -1,10 +1,12 @@
 """A stage-in of a directory that encloses a checkpoint's does not change what a commit has."""
 
 import subprocess
+import sys
 
 import pytest
 
-from support.precopies import write_contents
+from support.precopies import kill_job, write_contents
+from support.system import wait_until
 
 
 @pytest.fixture
@@ -54,7 +56,9 @@ def test_commit_replaces_input_of_another_type(run_attempt, tmp_path, change):
     run_attempt("""rm -r current file old; mkdir file; echo 1 > file/part; ln -s file current
                    echo 1 > DONE""", "--exclude", "*.tmp")
     if change == "manifest":
-        (tmp_path / "saved/.mayfly-checkpoint/manifest.jsonl").unlink()
+        control_directory = tmp_path / "saved/.mayfly-checkpoint"
+        for path in control_directory / "manifest.jsonl", *control_directory.glob("input-paths-*"):
+            path.unlink()
     elif change:
         write_contents(tmp_path, {change: b""})
     words = run_attempt("cat current/part; ls", "--exclude", "*.tmp")
@@ -104,15 +108,31 @@ def test_removed_input_stays_away_if_the_launching_host_lacks_its_mount(start_sl
     assert run_script("/other", "mkdir other; ls state/queue") == ["1", "2", "3"]
 
 
-def test_removed_input_stays_away_after_the_manifest_is_deleted(run_attempt, tmp_path, request):
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_restart_without_a_manifest_refuses_removed_input(run_attempt, tmp_path, is_in_place):
     """The manual's revert to the previous commit deletes it."""
-    write_contents(tmp_path / "input/state", {"task": b"1"})
-    run_attempt("rm task; echo 1 > DONE")
+    state = tmp_path / "input/state"
+    write_contents(state, {"queue/kept": b"1", "queue/removed": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input"] if is_in_place else []
+    run_attempt("rm queue/removed; echo 1 > DONE", *options)
     (tmp_path / "saved/.mayfly-checkpoint/manifest.jsonl").unlink()
+    assert run_attempt(LIST_ENTRIES, *options, exit_code=122) == []
+    (state / "queue/removed").unlink()
+    added = [] if is_in_place else ["task"]
+    write_contents(state, dict.fromkeys(added, b"1"))
+    assert run_attempt(LIST_ENTRIES, *options) == ["DONE", "queue", "queue/kept", *added]
+
+
+def test_removed_input_stays_away_after_a_commit_without_a_listing(run_attempt, tmp_path, request):
+    write_contents(tmp_path / "input/state", {"removed": b"1"})
+    run_attempt("rm removed; echo 1 > DONE")
+    [listing] = tmp_path.glob("saved/.mayfly-checkpoint/input-paths-*")
+    listing.unlink()
+    write_contents(tmp_path / "input/state", {"added": b"1"})
     entries = run_attempt(LIST_ENTRIES)
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="only the manifest identifies the input"))
-    assert entries == ["DONE"]
+                                          reason="a digest does not say which paths are new"))
+    assert entries == ["DONE", "added"]
 
 
 def test_added_input_survives_in_place_attempts_without_a_commit(run_attempt, tmp_path):
@@ -133,16 +153,55 @@ def test_in_place_job_gets_the_input_that_its_rules_no_longer_exclude(run_attemp
     assert run_attempt(LIST_ENTRIES, *options) == ["DONE", "mesh"]
 
 
-def test_in_place_job_resumes_after_replacing_a_file_by_a_directory(run_attempt, tmp_path, request):
-    write_contents(tmp_path / "input/state", {"data": b"packed"})
+@pytest.mark.parametrize("input_path, change, path", [
+    ("data", "mkdir -p data/deep", "data/deep/part"), ("data/part", "true", "data")])
+def test_in_place_job_resumes_after_changing_the_type_of_an_input(run_attempt, tmp_path, input_path,
+                                                                  change, path):
+    write_contents(tmp_path / "input/state", {input_path: b"old"})
     options = ["--stage-out", "/work", tmp_path / "input"]
-    run_attempt(f"""rm data; mkdir data; echo unpacked > data/part; echo 1 > DONE
+    run_attempt(f"""rm -r data; {change}; echo new > {path}; echo 1 > DONE
                     until test -e {tmp_path}/saved/DONE; do sleep 0.05; done; exit 1""",
                 *options, exit_code=123)
-    output = run_attempt("cat data/part", *options, exit_code=None)
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="the restart cannot publish over the file"))
-    assert output == ["unpacked"]
+    # A stage-out replaces no file by a directory, nor the reverse.
+    assert run_attempt(f"cat {path}", *options, exit_code=123) == ["new"]
+    assert (tmp_path / "input/state" / input_path).read_bytes() == b"old"
+    assert run_attempt(f"cat {path}; rm -r data; echo 2 > DONE", *options) == ["new"]
+    assert list(tmp_path.glob("input/**/.mayfly-*.precopy")) == []
+
+
+def test_restart_fails_for_a_type_conflict_outside_the_checkpoint(run_attempt, tmp_path):
+    write_contents(tmp_path / "input", {"data": b"old", "state/task": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input"]
+    run_attempt(f"""rm ../data; mkdir ../data; echo new > ../data/part; echo 1 > DONE
+                    until test -e {tmp_path}/saved/DONE; do sleep 0.05; done; exit 1""",
+                *options, exit_code=123)
+    assert run_attempt("echo started", *options, exit_code=122) == []
+
+
+def test_inferred_commit_lacks_only_the_overwritten_input_that_a_restart_gets(store, tmp_path):
+    write_contents(tmp_path / "input/state", {"kept": b"input", "old": b"input"})
+    options = ["--stage-in", tmp_path / "input", "/work", "--checkpoint", "/work/state",
+               tmp_path / "saved", "--", sys.executable, "-c"]
+    prelude = """
+import os, time
+from pathlib import Path
+os.chdir(os.environ["MAYFLY_ROOT"] + "/work/state")
+"""
+    job = store.spawn_cli("run", *store.get_options(2), *options, prelude + """
+os.rename("old", "renamed")
+Path("created").write_text("fresh")
+for name in "kept", "renamed", "created":
+    os.pwrite(os.open(name, os.O_WRONLY), b"+", 1)
+for generation in range(1000):
+    time.sleep(0.5)
+    Path("model").write_text(str(generation) * 1000)
+    Path("DONE").write_text(str(generation))""")
+    wait_until((tmp_path / "saved/DONE").exists, 60)
+    kill_job(store, job)
+    output = store.run_job(2, *options, prelude + """
+print(*(path.read_text() for path in map(Path, ["kept", "old", "renamed", "created"])
+        if path.exists()))""").stdout
+    assert output.split() == ["input", "i+put", "f+esh"]
 
 
 def test_in_place_job_with_initially_empty_input_resumes_from_its_commit(run_attempt, tmp_path):

@@ -73,6 +73,28 @@ time.sleep(300)""", "--checkpoint-marker", "DONE")
     assert (tmp_path / "results/volume").exists()
 
 
+@pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "mount"])
+@pytest.mark.parametrize("program", [pytest.param("""
+with open("results/volume", "w") as file:
+    child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+    file.write("whole")""", id="inherited"), pytest.param("""
+Path("results/volume").write_text("whole")
+if os.fork() == 0:
+    os.open("results/volume", os.O_RDWR)
+    os.kill(os.getpid(), 9)
+os.wait()""", id="reopened")])
+def test_resumed_job_publishes_a_closed_result_or_fails(store, spawn_job, tmp_path, program,
+                                                        options):
+    job = spawn_job(program + """
+Path("state/DONE").write_text("1")
+time.sleep(300)""", "--checkpoint-marker", "DONE", *options)
+    wait_for_marker(tmp_path, "1")
+    kill_job(store, job)
+    job = spawn_job("")
+    _, errors = job.communicate(timeout=120)
+    assert job.returncode == (0 if (tmp_path / "results/volume").exists() else 123), errors
+
+
 def test_restart_does_not_publish_a_result_that_a_child_will_write(store, spawn_job, run_job,
                                                                    tmp_path):
     job = spawn_job("""

@@ -102,7 +102,8 @@ def test_report_has_the_files_that_the_restart_recovers(store, run_attempt, repo
     store.run_cli("verify", report)
 
 
-# Each result stays open after a close of one of its descriptors. "inherited" is complete.
+# Each result but "synced" stays open after a close of one of its descriptors. "inherited" is
+# complete.
 OPEN_WRITERS = """
 import mmap, os, subprocess, time
 os.chdir(os.environ["MAYFLY_ROOT"])
@@ -117,6 +118,11 @@ with open("results/mapped", "w+b") as file:
     os.pwrite(file.fileno(), b"0000", 0)
     mapping = mmap.mmap(file.fileno(), 4)
 mapping[:2] = b"11"
+empty = os.open("results/empty", os.O_WRONLY | os.O_CREAT)
+os.close(os.dup(empty))
+synced = os.open("results/synced", os.O_WRONLY | os.O_CREAT)
+os.write(synced, b"half")
+os.fsync(synced)
 with open("state/done", "w") as file:
     file.write("1")
 print("started", flush=True)
@@ -133,17 +139,27 @@ def test_restart_does_not_publish_open_results(store, run_attempt, report, tmp_p
     wait_until((tmp_path / "state/done").exists)
     kill_job(store, job)
 
-    run_attempt("redirected", 0)
+    script = 'cd "$MAYFLY_ROOT"; mkdir results; echo > results/redirected'
+    for _ in range(2):
+        errors = store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec", script,
+                               expected_code=123).stderr
+        assert "the archive lacks 2 results" in errors
 
     assert (results / "mapped").read_bytes() == b"yesterday"
     assert not (results / "inherited").exists()
     [directory] = results.glob(".mayfly-partial/*-unpublished")
     assert (directory / "inherited").read_bytes() == b"whole"
     assert (directory / "redirected").read_bytes() == b"half\n"
-    warnings = store.run_cli("verify", report).stderr
+    warnings = store.run_cli("verify", report, expected_code=1).stderr
     assert f'"{directory}/mapped": not published' in warnings
     assert f'"{directory}/inherited": not published' in warnings
     assert "redirected" not in warnings
+
+    (directory / "inherited").rename(results / "inherited")
+    (directory / "mapped").unlink()
+    run_attempt("", 0)
+    warnings = store.run_cli("verify", report).stderr
+    assert f'"{directory}/synced": not published' in warnings
 
 
 def test_finished_job_that_runs_again_keeps_its_report(store, run_attempt, report):
@@ -317,6 +333,19 @@ def test_finished_job_with_an_empty_subdirectory_is_not_carried(store, report, t
     assert run_script("echo > results/c") == ["c"]
     assert run_script("echo > results/d; exit 1", 1) == ["d"]
     assert run_script("echo > results/e") == ["d", "e"]
+
+
+def test_requeued_job_that_has_emptied_its_checkpoint_keeps_its_report(store, run_attempt, report,
+                                                                       tmp_path, monkeypatch,
+                                                                       request):
+    run_attempt("a", 1)
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                  "cd $MAYFLY_ROOT; mkdir results; rm state/done")
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec", "mkdir $MAYFLY_ROOT/results")
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="an emptied checkpoint ends the series"))
+    assert list_verified_files(report) == ["a"]
 
 
 def test_job_that_records_its_progress_with_directories_is_carried(store, run_attempt, report,

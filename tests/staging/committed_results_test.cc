@@ -6,6 +6,7 @@
 #include "staging/hidden_names.h"
 #include "staging/marker_cluster.h"
 #include "staging/paths.h"
+#include "staging/precopy_recovery.h"
 
 namespace mayfly {
 namespace {
@@ -48,10 +49,10 @@ class ResultCluster : public DrainCluster {
     get_simulation().run_for(delay);
   }
 
-  Status restart_job(SimulatedArchive& archive) {
+  Status restart_job(SimulatedArchive& archive, const std::string& checkpoint = "/saved") {
     RecoveryOptions options = make_copy_recovery_options();
     options.report_path.clear();
-    RETURN_IF_ERROR(prepare_checkpoint_restore(archive, "/saved", options));
+    RETURN_IF_ERROR(prepare_checkpoint_restore(archive, checkpoint, options));
     return {};
   }
 
@@ -341,6 +342,59 @@ TEST_F(CommittedResultsTest, RestartThatIsKilledAtAnyCallCanBeRepeated) {
     ASSERT_EQ(get_contents(archive.get_tree("/output")).size(), 6U);
     ASSERT_THAT(get_hidden_paths(archive, "/output"), testing::IsEmpty());
     ASSERT_EQ(archive.get_attributes("/output/read_only")->preserved.mode, 0555U);
+  }
+}
+
+TEST_F(CommittedResultsTest, RestartPublishesInAReadOnlyDirectoryOfAFinalStageOut) {
+  make_directory("/results/scan");
+  for (const char* path : {"/results/scan/deleted", "/results/scan/kept"})
+    ASSERT_TRUE(write_file(path, "1"));
+  commit_step("1");
+  const FileId directory = find_file("/results/scan");
+  ASSERT_TRUE(run_on_survivor(get_survivor().unlink_file(directory, "deleted")));
+  ASSERT_TRUE(run_on_survivor(get_survivor().set_attributes(directory, {.mode = 0555})));
+  std::ignore = finish_job(false);
+  for (size_t kill_index = 0, call_count = 1; kill_index <= call_count; ++kill_index) {
+    SCOPED_TRACE(kill_index);
+    SimulatedArchive archive = get_archive().make_copy();
+    ASSERT_TRUE(archive.set_mode("/output/scan", 0555));
+    call_count = 0;
+    archive.set_faults({.before_operation = [&](const Operation&) {
+      return call_count++ < kill_index ? Status() : Error{EIO};
+    }});
+    std::ignore = restart_job(archive);
+    archive.set_faults({});
+    ASSERT_TRUE(check_success(restart_job(archive)));
+    ASSERT_EQ(get_contents(archive.get_tree("/output/scan")),
+              (Contents{{"deleted", "1"}, {"kept", "1"}}));
+    ASSERT_THAT(get_hidden_paths(archive, "/output"), testing::IsEmpty());
+    ASSERT_EQ(archive.get_attributes("/output/scan")->preserved.mode, 0555U);
+  }
+}
+
+TEST(UnpublishedPathTest, FileThatIsSetAsideWithinADirectoryThatIsSetAsideHasItsOwnPath) {
+  const std::string prefix = ".mayfly-partial/mayfly-1-unpublished/";
+  EXPECT_EQ(staging::find_unpublished_path(prefix + prefix + "scan/log"), "scan/log");
+  EXPECT_EQ(staging::find_unpublished_path(prefix + "scan/log"), "scan/log");
+  EXPECT_EQ(staging::find_unpublished_path("scan/log"), std::nullopt);
+}
+
+TEST_F(CommittedResultsTest, KilledRestartOfAMovedCheckpointCanBeRepeated) {
+  ASSERT_TRUE(write_file("/results/slab", "1"));
+  commit_step("1");
+  for (size_t kill_index = 0, call_count = 1; kill_index <= call_count; ++kill_index) {
+    SCOPED_TRACE(kill_index);
+    SimulatedArchive archive = get_archive().make_copy();
+    ASSERT_TRUE(archive.rename_file("/saved", "/moved"));
+    call_count = 0;
+    archive.set_faults({.before_operation = [&](const Operation&) {
+      return call_count++ < kill_index ? Status() : Error{EIO};
+    }});
+    std::ignore = restart_job(archive, "/moved");
+    archive.set_faults({});
+    ASSERT_TRUE(check_success(restart_job(archive, "/moved")));
+    ASSERT_EQ(get_contents(archive.get_tree("/output")), (Contents{{"slab", "1"}}));
+    ASSERT_THAT(get_hidden_paths(archive, "/output"), testing::IsEmpty());
   }
 }
 

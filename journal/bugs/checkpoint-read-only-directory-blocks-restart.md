@@ -1,0 +1,11 @@
+# A read-only result directory made every restart and recovery fail
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** For an ordinary user, each restart exited with 122 and `Permission denied` (5 of 5 runs).
+- **Cause:** A failed job's final stage-out gave the directory its mode while it had precopies for the restart. A
+  recovery made a directory writable only to merge a hidden one into it.
+- **Fix:** It does so for each published directory, and restores the modes after it has removed the hidden files.
+- **Test:** `RestartPublishesInAReadOnlyDirectoryOfAFinalStageOut` in `tests/staging/committed_results_test.cc`.
+- **Cost:** One journal file for each such directory.
