@@ -97,13 +97,13 @@ void DirectoryNodes::move_entry(KernelEntry source, KernelEntry target) {
 }
 
 uint64_t DirectoryNodes::select_node(KernelEntry entry, FileId directory, bool needs_alias) {
+  if (needs_alias) return kFirstAlias + alias_serial_++;
   const auto named = nodes_by_entry_.find(entry);
   if (named != nodes_by_entry_.end() && nodes_.at(named->second).file == directory) {
     return named->second;
   }
   const auto known = nodes_.find(directory.value);
-  if (needs_alias || (known != nodes_.end() && known->second.is_dead))
-    return kFirstAlias + alias_serial_++;
+  if (known != nodes_.end() && known->second.is_dead) return kFirstAlias + alias_serial_++;
   const bool has_moved =
       known != nodes_.end() && known->second.entry.parent_node != entry.parent_node;
   return has_moved && alias_count_ < max_node_count_ / 2 ? kFirstAlias + alias_serial_++

@@ -19,11 +19,14 @@ Task<bool> MovedFiles::is_rename_overtaken(Caller caller, Attributes file) {
   const auto recent = lookups_.find(caller.thread);
   if (recent == lookups_.end() || recent->second.previous.file != file.id) co_return false;
   const EntryName name = recent->second.previous.name;
-  const auto source = co_await file_system_.look_up_for_opening(name.directory, name.name);
-  if (source && source->id == file.id) co_return false;
+  // The file may have returned to its previous name, so only the store can tell hard links.
+  if (const std::optional<bool> is_renaming = co_await is_renaming_(caller.thread))
+    co_return *is_renaming;
   // The kernel opens a FIFO or socket without a request, so another call must get its true node.
-  const bool is_special = file.type == FileType::kFifo || file.type == FileType::kSocket;
-  co_return (co_await is_renaming_(caller.thread)).value_or(!is_special);
+  if (file.type == FileType::kFifo || file.type == FileType::kSocket) co_return false;
+  if (file.link_count <= 1) co_return true;
+  const auto source = co_await file_system_.look_up_for_opening(name.directory, name.name);
+  co_return !source || source->id != file.id;
 }
 
 }  // namespace mayfly

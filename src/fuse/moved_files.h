@@ -29,7 +29,7 @@ class MovedFiles {
   void forget_lookups(Caller caller) { lookups_.erase(caller.thread); }
 
   /// Returns whether `caller`, whose last lookup has found `file`, may be in a `rename` and has
-  /// found the same file under its previous name, which it has lost since.
+  /// found the same file under its previous name, which it may have lost since.
   Task<bool> is_rename_overtaken(Caller caller, Attributes file);
 
  private:

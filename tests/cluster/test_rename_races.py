@@ -1,6 +1,8 @@
 """Calls whose lookups race with another node's `rename`."""
 
+import contextlib
 import errno
+import functools
 import os
 import random
 from pathlib import Path
@@ -33,6 +35,51 @@ def test_one_of_concurrent_renames_to_an_outdated_name_succeeds(directories, is_
         if is_replaced:
             targets[0].touch()
     assert claim_tasks(directories, "/") == list(range(TASK_COUNT))
+
+
+def test_lock_that_is_taken_by_rename_has_one_holder(directories):
+    def count_failed_releases(directory):
+        count = 0
+        for _ in range(2500):
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(directory / "free", directory / "held")
+                count += 1
+                os.rename(directory / "held", directory / "free")
+                count -= 1
+        return count
+
+    (directories[0] / "free").touch()
+    assert not any(run_in_parallel(count_failed_releases, directories))
+
+
+def test_rename_between_hard_links_changes_nothing(directories):
+    first, second = directories[0] / "first", directories[0] / "second"
+    first.write_text("data")
+    os.link(first, second)
+    with open(first) as file:
+        first.rename(second)
+        assert os.fstat(file.fileno()).st_nlink == 2
+    for directory in directories:
+        assert {path.name: (path.read_text(), path.stat().st_nlink)
+                for path in directory.iterdir()} == {"first": ("data", 2), "second": ("data", 2)}
+
+
+@pytest.mark.xfail(strict=False, raises=FileNotFoundError,
+                   reason="the kernel repeats an open only once after its CREATE has met a symlink")
+def test_create_succeeds_while_a_symlink_comes_and_goes(directories):
+    def create_file():
+        os.close(os.open(directories[0] / "name", os.O_CREAT | os.O_WRONLY))
+
+    def replace_by_symlink(directory):
+        with contextlib.suppress(FileNotFoundError, FileExistsError):
+            os.unlink(directory / "name")
+            os.symlink("target", directory / "name")
+            os.unlink(directory / "name")
+
+    (directories[0] / "target").touch()
+    steps = [create_file,
+             *(functools.partial(replace_by_symlink, path) for path in directories[1:])]
+    run_in_parallel(lambda step: [step() for _ in range(2000)], steps)
 
 
 def test_calls_on_names_that_are_being_renamed_give_no_estale(directories):

@@ -16,6 +16,13 @@ TEST(DirectoryNodesTest, NodeStaysUnlessTheParentChangesWithoutTheKernel) {
   EXPECT_NE(nodes.add_reference({3, "c"}, kDirectory), 100);
 }
 
+TEST(DirectoryNodesTest, RequestedAliasIsNewAfterAnotherLookupOfTheEntry) {
+  DirectoryNodes nodes(kMiB);
+  EXPECT_EQ(nodes.add_reference({1, "old"}, kDirectory), 100);
+  EXPECT_EQ(nodes.add_reference({1, "new"}, kDirectory), 100);
+  EXPECT_NE(nodes.add_reference({1, "new"}, kDirectory, /*needs_alias=*/true), 100);
+}
+
 TEST(DirectoryNodesTest, AliasLastsUntilItsLastReference) {
   DirectoryNodes nodes(kMiB);
   nodes.add_reference({1, "a"}, kDirectory);
