@@ -11,11 +11,13 @@ State: open
   link or cancels it. It gives them back after 5 s, because the two can wait for each other, and links without them
   if it cannot get them. The PUT is then still [not acknowledged](s3-put-lands-in-moved-directory.md) and [replaces
   no newer file](s3-put-replaces-file-in-moved-directory.md), but may take effect like any 503. The completion of a
-  multipart upload keeps the delegations in the same way.
+  multipart upload keeps the delegations in the same way. If they last, and no view changes meanwhile, the request
+  [succeeds](s3-put-before-move-gets-error.md).
 - **Test:** `UnnamedFilesTest.MoveOfTheDirectoryWaitsForTheLinkOrCancelsIt` and
   `MoveOfTheDirectoryWaitsForAConditionalRename`.
   `tests/cluster/test_s3_races.py::test_put_creates_no_file_in_moved_directory[any]` stays an expected failure,
-  since a stall of 5 s fails it.
+  since a stall of 5 s fails it. `PutThatTheMoveOfItsDirectoryOvertakesLeavesNoFile` in
+  `tests/s3/object_writer_test.cc` forces that stall, and is expected to fail.
 - **Cost:** A move or a `chmod` of a directory waits for the links in flight below it.
 - **Failed attempts:** Reasoned and rejected: keeping the delegations until the request's cancellation is confirmed.
   An unavailable shard would then block the recalls of healthy ones, and a completion's rename is a durable intent,

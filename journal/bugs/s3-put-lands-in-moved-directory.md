@@ -11,6 +11,6 @@ State: fixed
 - **Test:** `tests/cluster/test_s3_races.py::test_put_creates_no_file_in_moved_directory`, which failed
   without the fix.
 - **Cost:** A second walk of the path, usually cached; not measured. A PUT that preceded the move by a moment
-  also gets 503.
+  also got 503, until [a further fix](s3-put-before-move-gets-error.md).
 - **Failed attempts:** Reasoned and rejected: removing the file after the second check would delete an object
   if the link preceded the move.

@@ -85,14 +85,16 @@ Task<Status> run_detached_mutation(Client& client, Task<Status> task, Deadline d
 /// Makes one attempt of `request`, a `RenameEntry` or `LinkFile`, with `send_request`. That has no
 /// deadline, because its guards of the directories must last until the outcome is known.
 template <typename Request>
-Task<Status> run_awaited_change(Client& client,
-                                Task<Status> (*send_request)(Client&, Request, RequestScope),
-                                Request request, RequestScope scope) {
+Task<Status> run_awaited_change(
+    Client& client, Task<Status> (*send_request)(Client&, Request, PathLeaseFlag, RequestScope),
+    Request request, PathLeaseFlag was_path_leased, RequestScope scope) {
   request.change_id = ++client.last_change_id;
   client.awaited_changes.insert(request.change_id);
-  const Status status = co_await run_detached_mutation(
-      client, send_request(client, request, {.lease = scope.lease, .is_refusable = true}),
-      scope.deadline);
+  const Status status =
+      co_await run_detached_mutation(client,
+                                     send_request(client, request, std::move(was_path_leased),
+                                                  {.lease = scope.lease, .is_refusable = true}),
+                                     scope.deadline);
   client.awaited_changes.erase(request.change_id);
   co_return status;
 }

@@ -202,11 +202,13 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
-                              std::string new_name, EntryCondition condition) override {
+                              std::string new_name, EntryCondition condition,
+                              PathLeaseFlag was_path_leased) override {
     return run_rename({.source = {directory, std::move(name)},
                        .target = {new_directory, std::move(new_name)},
                        .refuses_directory = true,
-                       .condition = condition});
+                       .condition = condition},
+                      std::move(was_path_leased));
   }
 
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
@@ -289,10 +291,12 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
-                         std::string annotation, EntryCondition condition) override {
+                         std::string annotation, EntryCondition condition,
+                         PathLeaseFlag was_path_leased) override {
     return call_handle<Empty>(
         handle, &OpenFile::link,
-        LinkFile{{directory, std::move(name)}, std::move(annotation), condition});
+        LinkFile{{directory, std::move(name)}, std::move(annotation), condition},
+        std::move(was_path_leased));
   }
 
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
@@ -491,9 +495,10 @@ class ClusterFileSystem final : public FileSystem {
     (required_lease_ ? counters.staged_in_bytes : counters.written_bytes) += byte_count;
   }
 
-  Task<Status> run_rename(RenameEntry rename) {
-    const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
-      return run_awaited_change(client, move_entry, request, scope);
+  Task<Status> run_rename(RenameEntry rename, PathLeaseFlag was_path_leased = nullptr) {
+    const auto attempt = [was_path_leased](Client& client, const RenameEntry& request,
+                                           RequestScope scope) {
+      return run_awaited_change(client, move_entry, request, was_path_leased, scope);
     };
     if (may_be_importing(client_, rename.target.directory)) {
       CO_RETURN_IF_ERROR(

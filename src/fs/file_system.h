@@ -65,6 +65,10 @@ struct FileSystemUsage {
   uint64_t available_bytes = 0;
 };
 
+/// After a successful call, says whether `EntryCondition::directory_path` is known to have led to
+/// the directory when the call took effect. It is shared, because a request can outlive its call.
+using PathLeaseFlag = std::shared_ptr<bool>;
+
 /// File semantics for all front ends of one node (see docs/semantics.md). Methods run on the
 /// executor and may overlap freely. They hide failover, and fail with POSIX errno values: ENOSPC,
 /// EROFS with too few nodes, EIO after the I/O timeout, and ESTALE for a `FileId` whose inode has
@@ -134,8 +138,10 @@ class FileSystem {
   virtual Task<Status> remove_unannotated_directory(FileId directory, std::string name) = 0;
 
   /// As `rename_file`, but fails with ECANCELED unless `condition` holds for the new name.
+  /// `was_path_leased` may be null.
   virtual Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
-                                      std::string new_name, EntryCondition condition) = 0;
+                                      std::string new_name, EntryCondition condition,
+                                      PathLeaseFlag was_path_leased) = 0;
 
   /// Fails with EEXIST if the new name exists and `may_replace` is false.
   virtual Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
@@ -178,9 +184,10 @@ class FileSystem {
 
   /// Atomically gives an unnamed file its name and `annotation`, replacing any file of that name.
   /// Fails with ECANCELED unless `condition` holds, and may then be repeated. No write may be in
-  /// flight, and `handle` is read-only from the first call on.
+  /// flight, and `handle` is read-only from the first call on. `was_path_leased` may be null.
   virtual Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
-                                 std::string annotation, EntryCondition condition) = 0;
+                                 std::string annotation, EntryCondition condition,
+                                 PathLeaseFlag was_path_leased) = 0;
 
   /// Returns the writes that have returned on any node, and never zeros in place of a write or an
   /// append in flight that extends the file. Fails with EIO, as opening does, for a damaged file.

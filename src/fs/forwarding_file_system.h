@@ -79,9 +79,10 @@ class ForwardingFileSystem : public FileSystem {
     return target_.remove_unannotated_directory(directory, std::move(name));
   }
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
-                              std::string new_name, EntryCondition condition) override {
+                              std::string new_name, EntryCondition condition,
+                              PathLeaseFlag was_path_leased) override {
     return target_.rename_file_if(directory, std::move(name), new_directory, std::move(new_name),
-                                  condition);
+                                  condition, std::move(was_path_leased));
   }
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
@@ -118,8 +119,10 @@ class ForwardingFileSystem : public FileSystem {
     return target_.create_unnamed_file(directory, std::move(name), mode);
   }
   Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
-                         std::string annotation, EntryCondition condition) override {
-    return target_.link_file(handle, directory, std::move(name), std::move(annotation), condition);
+                         std::string annotation, EntryCondition condition,
+                         PathLeaseFlag was_path_leased) override {
+    return target_.link_file(handle, directory, std::move(name), std::move(annotation), condition,
+                             std::move(was_path_leased));
   }
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
     return target_.read_file(handle, offset, length);

@@ -148,7 +148,8 @@ Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name
   co_return file;
 }
 
-Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
+Task<Status> link_inode(Client& client, LinkFile request, PathLeaseFlag was_path_leased,
+                        RequestScope scope) {
   const FileRef file = client.cache.get_file(request.file);
   const ShardId shard = file->get_shard();
   if (shard != get_entry_shard(client.node.layout, request.name)) co_return Error{EXDEV};
@@ -162,6 +163,7 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   client.cache.take_back(request.file, shard, false);
   request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
   CO_RETURN_IF_ERROR(co_await client.shards.call(shard, request, scope));
+  if (was_path_leased) *was_path_leased = path_lease->is_held();
   path_lease.reset();
   if (activity.unpublished == request.progress) activity.unpublished.reset();
   co_await DirectoryChange::finish_change(*std::move(change), shard, 0, scope);
@@ -207,7 +209,8 @@ Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scop
   co_return status;
 }
 
-Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope) {
+Task<Status> move_entry(Client& client, RenameEntry request, PathLeaseFlag was_path_leased,
+                        RequestScope scope) {
   CO_RETURN_IF_ERROR(check_name(request.source.name));
   CO_RETURN_IF_ERROR(check_name(request.target.name));
   const ShardId target_shard = get_entry_shard(client.node.layout, request.target);
@@ -224,6 +227,7 @@ Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope)
   const ShardId shard = get_entry_shard(client.node.layout, request.source);
   request.released = client.cache.release_file(client.cache.find_name(request.source).get(), shard);
   const Status status = co_await client.shards.call(shard, request, scope);
+  if (was_path_leased) *was_path_leased = path_lease->is_held();
   path_lease.reset();
   co_await DirectoryChange::finish_change(*std::move(creation), shard, status.get_code(), scope);
   if (removal) {

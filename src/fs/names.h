@@ -21,7 +21,8 @@ Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name
                                            RequestScope scope);
 
 /// Keeps the directory alive until the request is decided, so `scope` must have no deadline.
-Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope);
+Task<Status> link_inode(Client& client, LinkFile request, PathLeaseFlag was_path_leased,
+                        RequestScope scope);
 
 Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile file,
                                 RequestScope scope);
@@ -33,6 +34,7 @@ Task<Result<Attributes>> create_link(Client& client, const EntryName& name, File
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope);
 
 /// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.
-Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope);
+Task<Status> move_entry(Client& client, RenameEntry request, PathLeaseFlag was_path_leased,
+                        RequestScope scope);
 
 }  // namespace mayfly

@@ -238,7 +238,7 @@ Task<Result<Attributes>> OpenFile::truncate(AttributeChange change, RetryLimits 
   co_return co_await run_write(retry_with_locks(limits, attempt));
 }
 
-Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
+Task<Status> OpenFile::link(LinkFile request, PathLeaseFlag was_path_leased, RetryLimits limits) {
   // If the request does not end the registration, the primary's polls of the unnamed file do.
   if (std::exchange(is_writable_, false)) {
     --file_->get_activity().writable_handle_count;
@@ -249,7 +249,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   }
   request.file = file_->get_id();
   co_return co_await retry_unless_fenced(client_, limits, [&](RequestScope scope) {
-    return run_awaited_change(client_, link_inode, request, scope);
+    return run_awaited_change(client_, link_inode, request, was_path_leased, scope);
   });
 }
 

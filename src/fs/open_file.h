@@ -31,7 +31,7 @@ class OpenFile {
                                 std::optional<ByteRange>* stored_prefix, RetryLimits limits);
   Task<Status> allocate(Allocation allocation, RetryLimits limits);
   Task<Result<Attributes>> truncate(AttributeChange change, RetryLimits limits);
-  Task<Status> link(LinkFile request, RetryLimits limits);
+  Task<Status> link(LinkFile request, PathLeaseFlag was_path_leased, RetryLimits limits);
   Task<Status> flush(CloseState next_state, RetryLimits limits);
   Task<Status> sync(RetryLimits limits);
   Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);

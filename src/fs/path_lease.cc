@@ -34,6 +34,7 @@ Task<Status> PathLease::resolve_path(std::span<const std::string> names, FileId 
 bool PathLease::try_begin_lease() {
   if (entries_.empty()) return true;
   state_ = std::make_shared<State>();
+  epoch_ = client_.node.get_view().get_epoch();
   for (const auto& [entry, file] : entries_) {
     std::optional<EntryLease> lease = client_.cache.begin_entry_lease(entry, file->get_id());
     if (!lease) {
@@ -44,6 +45,12 @@ bool PathLease::try_begin_lease() {
   }
   client_.node.executor.spawn(end_after_timeout(client_, state_));
   return true;
+}
+
+// An eviction or a failover can end the delegations without a recall.
+bool PathLease::is_held() const {
+  return state_ && !state_->leases.empty() && client_.node.membership.has_lease() &&
+         client_.node.get_view().get_epoch() == epoch_;
 }
 
 void PathLease::end_leases(Client& client, State& state) {

@@ -21,6 +21,9 @@ class PathLease {
   /// destructor, or until a timeout, because the request and a move can wait for each other.
   bool try_begin_lease();
 
+  /// Returns whether the lease has lasted until now, so that no directory of the path has moved.
+  bool is_held() const;
+
  private:
   struct State {
     std::vector<EntryLease> leases;
@@ -33,6 +36,7 @@ class PathLease {
   Client& client_;
   std::vector<std::pair<EntryName, FileRef>> entries_;
   std::shared_ptr<State> state_;
+  Epoch epoch_;  ///< At the beginning of the lease.
 };
 
 }  // namespace mayfly

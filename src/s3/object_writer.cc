@@ -57,13 +57,16 @@ Task<Status> ObjectWriter::publish_object(const ObjectMetadata& metadata,
   CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
   const std::string annotation = encode(metadata).bytes;
   FileSystem& file_system = context_->file_system;
-  co_return co_await replace_entry(
+  const auto was_path_leased = std::make_shared<bool>(false);
+  const Status status = co_await replace_entry(
       file_system, entry_, conditions, [&](EntryCondition condition) -> Task<Status> {
         if (check_path) CO_RETURN_IF_ERROR(co_await check_path());
         condition.directory_path = directory_path;
         co_return co_await file_system.link_file(handle_.get(), entry_.directory, entry_.name,
-                                                 annotation, condition);
+                                                 annotation, condition, was_path_leased);
       });
+  if (!status || !check_path || *was_path_leased) co_return status;
+  co_return co_await check_path();
 }
 
 }  // namespace mayfly::s3

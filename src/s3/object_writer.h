@@ -36,8 +36,8 @@ class ObjectWriter {
 
   /// Makes the entry refer to the data and `metadata`, atomically and if `conditions` hold. Fails
   /// with ENOENT if the entry's directory has been removed. `check_path`, if set, must succeed
-  /// before each attempt, and no file that has got the name since then is replaced. See
-  /// `EntryCondition` for `directory_path`.
+  /// before each attempt, and no file that has got the name since then is replaced. It must also
+  /// succeed afterwards, unless `directory_path` (see `EntryCondition`) has been leased throughout.
   Task<Status> publish_object(const ObjectMetadata& metadata, const WriteConditions& conditions,
                               std::function<Task<Status>()> check_path = {},
                               std::vector<std::string> directory_path = {});

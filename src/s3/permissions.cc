@@ -60,15 +60,19 @@ class PermissionCheckingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
-                              std::string new_name, EntryCondition condition) override {
+                              std::string new_name, EntryCondition condition,
+                              PathLeaseFlag was_path_leased) override {
     return run_if_granted(new_directory, kChangeEntries, &FileSystem::rename_file_if, directory,
-                          std::move(name), new_directory, std::move(new_name), condition);
+                          std::move(name), new_directory, std::move(new_name), condition,
+                          std::move(was_path_leased));
   }
 
   Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
-                         std::string annotation, EntryCondition condition) override {
+                         std::string annotation, EntryCondition condition,
+                         PathLeaseFlag was_path_leased) override {
     return run_if_granted(directory, kChangeEntries, &FileSystem::link_file, handle, directory,
-                          std::move(name), std::move(annotation), condition);
+                          std::move(name), std::move(annotation), condition,
+                          std::move(was_path_leased));
   }
 
  private:

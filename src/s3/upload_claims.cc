@@ -56,13 +56,16 @@ Task<Status> move_to_key(Call& call, const Claim& claim) {
   CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
   CO_ASSIGN_OR_RETURN(const EntryName entry,
                       co_await create_directories(file_system, call.bucket, call.target.key));
+  const auto was_path_leased = std::make_shared<bool>(false);
   const auto rename_candidate = [&](EntryCondition condition) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await check_key_entry(call, entry));
     condition.directory_path = get_directory_path(call);
     co_return co_await file_system.rename_file_if(claim.candidate.directory, claim.candidate.name,
-                                                  entry.directory, entry.name, condition);
+                                                  entry.directory, entry.name, condition,
+                                                  was_path_leased);
   };
   CO_RETURN_IF_ERROR(co_await replace_entry(file_system, entry, conditions, rename_candidate));
+  if (*was_path_leased) co_return {};
   const Status status = co_await check_key_entry(call, entry);
   if (status.get_code() == kServiceUnavailable) {
     // The directory has moved, so the candidate may never have had the key.

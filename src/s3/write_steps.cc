@@ -37,8 +37,7 @@ Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadat
   const auto check_path = [&] { return check_key_entry(call, writer.get_entry()); };
   const Status status =
       co_await writer.publish_object(metadata, conditions, check_path, get_directory_path(call));
-  if (!status) co_return status.get_code() == ENOENT ? make_moved_directory_error() : status;
-  co_return co_await check_path();
+  co_return status.get_code() == ENOENT ? make_moved_directory_error() : status;
 }
 
 Task<Result<ObjectReader>> open_copy_source(Call& call) {

@@ -260,8 +260,8 @@ class StageInCopier final : public Copier {
     CO_RETURN_IF_ERROR(co_await call_store("close", file_system_.flush_file(file.handle)));
     CO_RETURN_IF_ERROR(co_await finish_file(work, source, attributes));
     CO_RETURN_IF_ERROR(co_await change_name(
-        "link",
-        file_system_.link_file(file.handle, location.directory, location.name, "", condition)));
+        "link", file_system_.link_file(file.handle, location.directory, location.name, "",
+                                       condition, nullptr)));
     co_return FileRecord{.size = attributes.size, .checksum = checksum.get_value()};
   }
 

@@ -82,9 +82,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
-                         std::string annotation, EntryCondition condition) override {
+                         std::string annotation, EntryCondition condition,
+                         PathLeaseFlag was_path_leased) override {
     co_return co_await set_entry({directory, name}, {}, [&] {
-      return get_target().link_file(handle, directory, name, std::move(annotation), condition);
+      return get_target().link_file(handle, directory, name, std::move(annotation), condition,
+                                    was_path_leased);
     });
   }
 
@@ -113,9 +115,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
-                              std::string new_name, EntryCondition condition) override {
+                              std::string new_name, EntryCondition condition,
+                              PathLeaseFlag was_path_leased) override {
     co_return co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
-      return get_target().rename_file_if(directory, name, new_directory, new_name, condition);
+      return get_target().rename_file_if(directory, name, new_directory, new_name, condition,
+                                         was_path_leased);
     });
   }
 

@@ -16,7 +16,7 @@ class UnnamedFilesTest : public FileSystemTest {
   Future<Empty> link_file(const OpenedFile& opened, const EntryName& name,
                           EntryCondition condition = {}) const {
     return client.call(&FileSystem::link_file, opened.handle, name.directory, name.name, "note",
-                       condition);
+                       condition, nullptr);
   }
 
   std::string get_annotation(const TestClient& reader, FileId id) const {
@@ -97,8 +97,9 @@ TEST_F(UnnamedFilesTest, MoveOfTheDirectoryWaitsForAConditionalRename) {
   const EntryCondition condition{.directory_path = {directory.name.name}};
   const EntryName name = cluster.make_name(kOtherShard, directory.id);
   cluster.filter_requests<RenameEntry>(kClient, FrameAction::kHold);
-  const Future<Empty> rename = client.call(&FileSystem::rename_file_if, file.name.directory,
-                                           file.name.name, name.directory, name.name, condition);
+  const Future<Empty> rename =
+      client.call(&FileSystem::rename_file_if, file.name.directory, file.name.name, name.directory,
+                  name.name, condition, nullptr);
   cluster.run_briefly();
   const Future<Empty> move = observer.rename_entry(directory.name, cluster.make_name());
   cluster.run_for(1s);

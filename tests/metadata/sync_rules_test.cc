@@ -59,7 +59,8 @@ TEST(SyncCountTest, EmptyAndWholeFilesCountAsClosed) {
   EXPECT_NE(client.look_up({kRootDirectory, "whole"}).get().sync_count, 0);
   const OpenedFile unnamed =
       client.call(&FileSystem::create_unnamed_file, kRootDirectory, "linked", 0600).get();
-  client.call(&FileSystem::link_file, unnamed.handle, kRootDirectory, "linked", "", {}).get();
+  client.call(&FileSystem::link_file, unnamed.handle, kRootDirectory, "linked", "", {}, nullptr)
+      .get();
   EXPECT_NE(client.look_up({kRootDirectory, "linked"}).get().sync_count, 0);
 }
 

@@ -35,6 +35,66 @@ TEST(ObjectWriterTest, ReplacesNoFileThatIsNewerThanTheCheckOfItsPath) {
   cluster.run_briefly();
 }
 
+/// Puts an object for `entry`, which is in the top-level `directory`.
+Task<Status> put_in_directory(Context& context, TestFile directory, EntryName entry) {
+  CO_ASSIGN_OR_RETURN(auto writer, co_await ObjectWriter::create_object(context, entry));
+  const auto check_path = [&]() -> Task<Status> {
+    const auto found = co_await context.file_system.look_up(kRootDirectory, directory.name.name);
+    co_return found ? Status() : make_moved_directory_error();
+  };
+  co_return co_await writer.publish_object({}, {}, check_path, {directory.name.name});
+}
+
+struct MoveOutcome {
+  int put_code = 0;
+  bool has_move_ended_first = false;
+  bool has_file = false;  ///< In the moved directory.
+};
+
+/// `moving_node` moves the directory of a PUT whose link is delayed by `stall_duration`.
+MoveOutcome move_during_link(NodeId moving_node, Duration stall_duration) {
+  TestCluster cluster;
+  SimulatedNode& node = cluster.get_node(kClient);
+  Context context{node.get_executor(), node.get_file_system(), node.get_stack().get_client_memory(),
+                  kMiB};
+  const TestFile directory = cluster.add_directory();
+  const EntryName entry = cluster.make_name(kOtherShard, directory.id);
+  cluster.filter_requests<LinkFile>(kClient, FrameAction::kHold);
+  const auto put = cluster.client.start_task(put_in_directory(context, directory, entry));
+  cluster.run_briefly();
+  const auto move =
+      cluster.get_client(moving_node).rename_entry(directory.name, cluster.make_name());
+  cluster.run_for(stall_duration);
+  MoveOutcome outcome{.has_move_ended_first = move.is_ready()};
+  cluster.release_frames();
+  outcome.put_code = put.get_code();
+  move.get();
+  outcome.has_file = cluster.observer.look_up(entry).get_code() == 0;
+  cluster.run_briefly();
+  return outcome;
+}
+
+TEST(ObjectWriterTest, PutThatPrecedesTheMoveOfItsDirectorySucceeds) {
+  for (const NodeId moving_node : {kClient, kObserver}) {
+    SCOPED_TRACE(moving_node.value);
+    const MoveOutcome outcome = move_during_link(moving_node, 1s);
+    EXPECT_FALSE(outcome.has_move_ended_first);
+    EXPECT_EQ(outcome.put_code, 0);
+    EXPECT_TRUE(outcome.has_file);
+  }
+}
+
+TEST(ObjectWriterTest, PutThatTheMoveOfItsDirectoryOvertakesFails) {
+  const MoveOutcome outcome = move_during_link(kObserver, 7s);
+  EXPECT_TRUE(outcome.has_move_ended_first);
+  EXPECT_EQ(outcome.put_code, kServiceUnavailable);
+}
+
+TEST(ExpectedFailureTest, PutThatTheMoveOfItsDirectoryOvertakesLeavesNoFile) {
+  const bool has_file = move_during_link(kObserver, 7s).has_file;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_file), "has_file");
+}
+
 /// Puts an object that needs all buffer memory. Calls `on_create` before it writes.
 Task<Status> put_large_object(Context& context, EntryName entry, std::function<void()> on_create) {
   CO_ASSIGN_OR_RETURN(auto writer, co_await ObjectWriter::create_object(context, entry));
