@@ -34,6 +34,7 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | A copy within the archive ignores `--archive-bandwidth` | [Fixed](bugs/staging-duplicate-ignores-bandwidth.md) |
 | A `fence-*` directory remains on NFS after an eviction | [Fixed](bugs/staging-resumed-writer-leaves-fence.md) for the one way that was found |
 | `down` leaves a daemon that was replaced on another host, whose `status` says `ready` | [Fixed](bugs/operation-replaced-daemon-outlives-store.md). `status` describes the store, not the local daemon |
+| A stage-out finds a damaged file after faults in a store that is 90% full | Reproduced, and [as documented](../docs/semantics.md#damaged-files): a crash of one of 4 nodes takes the free space, so `msync` of new pages gives `ENOSPC`, which damages the file. With `write` instead of a mapping, none was damaged after a crash or a pause (one run each). The tester's own case was not traced |
 
 ## Not yet settled
 
@@ -42,4 +43,3 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
   196 repetitions passed. A review found such a window only for
   [a moved checkpoint](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md).
-- A stage-out found a damaged file after faults in a store that was 90% full. The cause was not traced.

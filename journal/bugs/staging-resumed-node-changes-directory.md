@@ -9,3 +9,6 @@ State: open
 - **Test:** `tests/cluster/test_staging_known_bugs.py::test_resumed_node_leaves_the_mtime_of_a_directory_alone`, an
   expected failure.
 - **Cost:** none.
+- **Failed attempts:** Reasoned and rejected. The resumed node cannot restore the mtime: the store may be gone, and a later
+  writer may have changed the directory. A path through a fence that the successor removes needs a `mkdir` or `symlink`
+  in the destination that is itself unfenced, and an NFS client resolves that path in its cache.

@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from support.expected_failures import require_success
 from support.manual_daemons import wait_until_ready
 from support.store import wait_for_exit
 from support.system import signal_processes, wait_until
@@ -96,11 +97,11 @@ def test_node_that_was_paused_during_all_restarts_learns_of_them(store, daemons)
         wait_for_exit(supervisor)
 
 
-@pytest.mark.parametrize("are_others_paused", [False, True])
-def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_others_paused):
-    def spawn_rank(rank):
+def reboot_two_of_four_ranks(store, daemons, are_others_paused):
+    """Erases the state of ranks 0 and 1, and returns a function that starts a rank again."""
+    def spawn_rank(rank, *options):
         state = ["--state-dir", store.directory / f"state-{rank}"] * (rank < 2)
-        return daemons.spawn_rank(rank, "--min-nodes=2", *state)
+        return daemons.spawn_rank(rank, "--min-nodes=2", *state, *options)
 
     supervisors = [spawn_rank(rank) for rank in range(4)]
     for supervisor in supervisors:
@@ -112,9 +113,26 @@ def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_
         store.wait_until_protected(3 - rank)
     if are_others_paused:
         signal_processes([supervisor.pid for supervisor in supervisors[2:]], signal.SIGSTOP)
+    return spawn_rank
+
+
+@pytest.mark.parametrize("are_others_paused", [False, True])
+def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_others_paused):
+    spawn_rank = reboot_two_of_four_ranks(store, daemons, are_others_paused)
     first, _ = spawn_rank(0), spawn_rank(1)
     assert "the store is already running" in first.stderr.readline()
     wait_for_exit(first, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="nothing tells the restart from a first start")
+def test_restarted_ranks_without_running_marker_form_no_second_store(store, daemons):
+    with require_success():
+        spawn_rank = reboot_two_of_four_ranks(store, daemons, are_others_paused=True)
+        for marker in store.directory.parent.glob("secret.*.running"):
+            marker.unlink()
+        first, _ = spawn_rank(0, "--deadline=6s"), spawn_rank(1, "--deadline=6s")
+    assert not any(" is ready at " in line for line in first.stderr)
 
 
 def test_stale_running_marker_requires_all_ranks_and_ends_with_the_store(store, daemons):

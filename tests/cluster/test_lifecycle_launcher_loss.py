@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from support.expected_failures import require_success
 from support.slurm import SlurmCluster
 from support.staging import read_report, read_unfinished_cause
 from support.store import wait_for_exit
@@ -160,4 +161,20 @@ def test_killed_open_mpi_leaves_no_session_directory(request, store, tmp_path, h
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         signal_processes(pids, signal_number)
     store.assert_nothing_left(60)
+    assert not list(tmp_path.rglob("ompi.*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="Mayfly removes the directory only after the bring-up")
+def test_open_mpi_that_is_killed_during_the_bring_up_leaves_no_session_directory(store, tmp_path):
+    store.environment["TMPDIR"] = str(tmp_path)
+    with require_success():
+        # mpirun starts this task in place of the daemons, so the bring-up cannot end.
+        job = store.spawn_cli("run", *store.get_options(2), "--launcher", "mpi",
+                              "--launcher-arg=sh", "--launcher-arg=-c",
+                              f"--launcher-arg=touch {tmp_path}/started; "
+                              "while kill -0 $PPID; do sleep 0.1; done", "--", "true")
+        wait_until((tmp_path / "started").exists)
+        signal_processes(find_named_processes(store, ["mpirun"]), signal.SIGKILL)
+        assert job.wait(60) == 121
     assert not list(tmp_path.rglob("ompi.*"))

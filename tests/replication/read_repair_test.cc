@@ -352,6 +352,17 @@ TEST(ReadRepairTest, ShardWithACorruptBlockIsReprotectedAfterASilentDeath) {
   EXPECT_TRUE(cluster.wait_until_protected(20s));
 }
 
+TEST(ExpectedFailureTest, ShardWithOver4096CorruptBlocksIsReprotectedAfterASilentDeath) {
+  ClusterOptions options = make_test_options();
+  options.budget.store_bytes = 64 * kMiB;
+  TestCluster cluster(options);
+  for (int index = 0; index <= 4096; ++index)
+    corrupt_data(cluster, kBackup, cluster.add_file("data").id);
+  cluster.crash_node(kPrimary);
+  const bool is_protected = cluster.wait_until_protected(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected), "is_protected");
+}
+
 TEST(ReadRepairTest, WholeFileWhoseDataAMergeInvalidatedIsNotAcknowledged) {
   TestCluster cluster(make_spilling_options());
   const EntryName name = cluster.make_name();
