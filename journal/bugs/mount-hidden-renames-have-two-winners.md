@@ -6,7 +6,8 @@ State: open
 - **Symptom:** Several nodes rename one file to one name at once, and more than one gets 0. The names are right.
 - **Cause:** If the winner's `rename` falls between the kernel's two lookups, both names have one inode, and `vfs_rename`
   returns 0 without a request. The [fix](mount-rename-to-outdated-name-has-two-winners.md) needs the thread's id, which FUSE
-  reports as 0 for all such processes. Under Yama it is also left out for a FIFO or socket, and for a file with several links
+  reports as 0 for all such processes. Under Yama it is also left out for a FIFO or socket (a regression: 627
+  successes for 600 FIFOs), and for a file with several links
   that returns to its old name meanwhile (reasoned).
 - **Fix:** None was built. With one record for all of them, another thread's lookups would erase it, and would get
   placeholders during their only repetition of a call.

@@ -15,6 +15,6 @@ State: fixed
 - **Test:** `test_one_of_concurrent_renames_to_an_outdated_name_succeeds` in `tests/cluster/test_rename_races.py`. All four
   cases failed without the fix.
 - **Cost:** Under Yama, an `O_PATH` open that directly follows a failed call on the file's old name can get a placeholder,
-  whose `fstat` gives `ESTALE` (reasoned).
+  whose `fstat` gives `ESTALE`: [an open bug](mount-hidden-call-gets-placeholder.md).
 - **Failed attempts:** Only reasoned about: `ENOENT` for the new name also makes the kernel send the RENAME, but is a wrong
   answer if the lookup was for the old name.

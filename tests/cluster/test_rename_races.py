@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.posix import run_in_parallel
+from support.posix import open_descriptor, run_in_parallel
 from support.renames import TASK_COUNT, claim_tasks, create_tasks
 
 pytest_plugins = ["posix_fixtures"]
@@ -108,3 +108,20 @@ def test_new_name_is_usable_after_a_lookup_of_the_old_one(directories, monkeypat
         os.mkdir("old")
     (directories[1] / "old").rename(directories[1] / "new")
     use_name("new")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a hidden call may be a rename")
+def test_hidden_path_open_follows_a_failed_call_on_the_old_name(store, monkeypatch):
+    # Like Yama, this hides the calls of the test but not their thread ids.
+    store.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+    store.start(2)
+    local, remote = store.mounts
+    (remote / "old").touch()
+    with monkeypatch.context() as patch:
+        patch.chdir(local)
+        with pytest.raises(FileExistsError):
+            os.mkdir("old")
+        (remote / "old").rename(remote / "new")
+        with open_descriptor("new", os.O_PATH) as descriptor:
+            assert os.fstat(descriptor).st_nlink == 1
