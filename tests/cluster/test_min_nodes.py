@@ -212,6 +212,26 @@ def test_dead_slurm_node_is_excluded_with_launcher_options(start_slurm, options)
         wait_until(lambda: not any(slurm.hosts[name].get_external_path("/tmp").glob("ompi.*")))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="mpirun starts no rank until all its daemons have reported")
+def test_node_that_dies_while_open_mpi_starts_is_excluded(start_slurm):
+    with require_success():
+        slurm = start_slurm(3)
+        agent = slurm.shared_directory / "agent"
+        agent.write_text(f"""#!/bin/sh
+            [ $SLURMD_NODENAME = node2 ] && touch {agent}.started && exec sleep 600
+            exec orted "$@" """)
+        agent.chmod(0o755)
+        job = slurm.submit_job("--nodes=3", "--no-kill", script=f"""
+            OMPI_MCA_orte_launch_agent={agent} mayfly run --launcher mpi --interface eth0 \\
+              --memory 128M --disk 0 --min-nodes 2 --deadline 10s -- true
+            echo run status $?""")
+        wait_until(agent.with_suffix(".started").exists, 60)
+        slurm.power_off_node("node2")
+        job.wait_for_output("run status")
+    assert "run status 0" in job.read_output()
+
+
 def test_store_has_the_nodes_of_its_component_of_a_heterogeneous_job(start_slurm):
     # Only the backfill scheduler starts such a job.
     slurm = start_slurm(4, SchedulerParameters="bf_interval=1")
