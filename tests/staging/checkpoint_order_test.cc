@@ -194,6 +194,19 @@ TEST(ExpectedFailureTest, OpenFileThatHasReplacedACommittedOneBlocksNoInferredCo
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked), "is_blocked");
 }
 
+// The scans find the same states as in the test above.
+TEST(InferredCommitTest, HalfOfASlowPartDoesNotReplaceItsCommittedVersion) {
+  MarkerCluster cluster({.marker = ""});
+  for (const char* name : {"volume", "model", "DONE"}) cluster.save_file(name, "1");
+  ASSERT_EQ(cluster.get_checkpoint_after(5s)["volume"], "1");
+  cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/volume"));
+  cluster.open_file("volume", "half");
+  for (const char* generation : {"2", "3"}) {
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, generation);
+    EXPECT_EQ(cluster.get_checkpoint_after(40s)["volume"], "1");
+  }
+}
+
 TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {
   expect_rule_is_needed("order_dies_with_leader", [] {
     MarkerCluster cluster({.marker = ""});
