@@ -9,7 +9,10 @@ State: open
   precopy.
 - **Cause:** The ends of generations are guessed. The first two cases look the same as correct programs that need the
   opposite decision.
-- **Fix:** None for the guess; `--checkpoint-marker` avoids it. A wrong guess no longer destroys the commit before it:
+- **Fix:** None for the guess. A program that writes A and B, rewrites A and fails makes the same calls whether B is
+  a part of each generation or a configuration that is written once. The first must not get its last state committed,
+  and the second must: the two expected failures differ only in their names and B's size. `--checkpoint-marker` avoids
+  the guess. A wrong guess no longer destroys the commit before it:
   `.mayfly-checkpoint/previous` has hard links to the replaced files. An open log is now committed from a cut, with
   its current bytes.
 - **Test:** `tests/cluster/test_checkpoint_limits.py` has an expected failure for each of the first two,

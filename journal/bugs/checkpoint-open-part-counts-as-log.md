@@ -9,5 +9,7 @@ State: open
 - **Cause:** Nothing in the store tells such a part from a log, and a log must not prevent commits. A close may
   also rewrite a header, as HDF5 does.
 - **Fix:** None. `OnlyTheFirstMarkerWaitsForALog` makes the calls of the test below, and requires the commit.
+  The buffered bytes exist only in the program, so no rule can commit them, and waiting for them gives a job with an
+  open log no commit at all.
 - **Test:** `tests/staging/declared_marker_test.cc`, `NewPartThatStaysOpenAfterTheMarkerIsNoLog`, expected to fail.
 - **Cost:** None.

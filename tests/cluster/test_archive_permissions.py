@@ -185,6 +185,24 @@ def test_recovery_publishes_into_a_read_only_directory(user_store):
 
 
 @requires_root
+def test_restart_publishes_in_a_read_only_directory_of_a_failed_job(user_store):
+    directory = user_store.directory.parent
+    options = ["--stage-out", "/results", directory / "results", "--checkpoint", "/state",
+               directory / "state", "--checkpoint-marker", "DONE", "--", "sh", "-ec"]
+    user_store.run_job(2, *options, f"""cd "$MAYFLY_ROOT"; mkdir -p state results/scan
+        echo 1 | tee results/scan/kept > results/scan/deleted; chmod 555 results/scan
+        echo 1 > state/DONE; until test -e {directory}/state/DONE; do sleep 0.05; done
+        chmod 755 results/scan; rm results/scan/deleted; chmod 555 results/scan; exit 1""",
+                       cwd=directory, expected_code=1)
+
+    user_store.run_job(2, *options, 'mkdir "$MAYFLY_ROOT/results"', cwd=directory)
+
+    scan = directory / "results/scan"
+    assert sorted(os.listdir(scan)) == ["deleted", "kept"]
+    assert stat.S_IMODE(scan.stat().st_mode) == 0o555
+
+
+@requires_root
 def test_unreadable_result_is_no_conflict_with_one_in_another_case(user_store):
     archive = user_store.directory.parent / "archive"
     script = """cd "$MAYFLY_ROOT"; mkdir -p a/X a/x b
