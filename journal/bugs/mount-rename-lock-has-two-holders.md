@@ -6,8 +6,9 @@ State: fixed
 - **Symptom:** About 2 in 10,000 acquisitions by `rename("free", "held")` returned 0 without moving anything.
 - **Cause:** The loser's lookups found the file under both names. The winner moved it back before the daemon looked the old
   name up again, so the [check](mount-rename-to-outdated-name-has-two-winners.md) took the names for hard links.
-- **Fix:** A `rename` always gets an alias, and the store recognizes hard links. Where `/proc` hides the call, the further
-  lookup remains for files with several links; [those can still race](mount-hidden-renames-have-two-winners.md).
+- **Fix:** The further lookup remains only for files with several links;
+  [those can still race](mount-hidden-renames-have-two-winners.md).
 - **Test:** `test_lock_that_is_taken_by_rename_has_one_holder` in `tests/cluster/test_rename_races.py`; seen to fail without
   the fix. `test_rename_between_hard_links_changes_nothing` guards the other case.
-- **Cost:** A `rename` between hard links is now a request.
+- **Cost:** None.
+- **Failed attempts:** An alias for true hard links too [changed the paths of descriptors](mount-hard-link-rename-moves-descriptors.md).

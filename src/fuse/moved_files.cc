@@ -9,24 +9,36 @@ constexpr size_t kMaxThreadCount = 4096;
 
 void MovedFiles::record_lookup(Caller caller, EntryName name, std::optional<FileId> file) {
   if (caller.thread == 0) return;
-  if (lookups_.size() >= kMaxThreadCount) lookups_.clear();
+  if (lookups_.size() >= kMaxThreadCount) {
+    absl::erase_if(lookups_, [&](const auto& row) {
+      return row.second.serial + kMaxThreadCount / 2 < lookup_count_;
+    });
+  }
   RecentLookups& recent = lookups_[caller.thread];
   if (recent.last.name != name) recent.previous = std::move(recent.last);
   recent.last = {std::move(name), file};
+  recent.serial = lookup_count_++;
 }
 
-Task<bool> MovedFiles::is_rename_overtaken(Caller caller, Attributes file) {
+Task<MovedFiles::Answer> MovedFiles::select_answer(Caller caller, Attributes file) {
   const auto recent = lookups_.find(caller.thread);
-  if (recent == lookups_.end() || recent->second.previous.file != file.id) co_return false;
-  const EntryName name = recent->second.previous.name;
-  // The file may have returned to its previous name, so only the store can tell hard links.
-  if (const std::optional<bool> is_renaming = co_await is_renaming_(caller.thread))
-    co_return *is_renaming;
+  if (recent == lookups_.end() || recent->second.previous.file != file.id) co_return Answer::kFile;
+  const EntryName previous = recent->second.previous.name;
+  const std::string name = recent->second.last.name.name;
+  // A file with one link has moved, even if it has returned to its previous name since.
+  if (file.link_count > 1) {
+    const auto source =
+        co_await file_system_.look_up_for_opening(previous.directory, previous.name);
+    if (source && source->id == file.id) co_return Answer::kFile;
+  }
+  const std::optional<RenameCall> call = co_await find_rename_call_(caller.thread);
   // The kernel opens a FIFO or socket without a request, so another call must get its true node.
-  if (file.type == FileType::kFifo || file.type == FileType::kSocket) co_return false;
-  if (file.link_count <= 1) co_return true;
-  const auto source = co_await file_system_.look_up_for_opening(name.directory, name.name);
-  co_return !source || source->id != file.id;
+  const bool is_special = file.type == FileType::kFifo || file.type == FileType::kSocket;
+  if (!call) co_return is_special ? Answer::kFile : Answer::kAlias;
+  if (!call->is_rename) co_return Answer::kFile;
+  const bool is_target =
+      name != previous.name && name == call->target_name && previous.name == call->source_name;
+  co_return call->is_exclusive&& is_target ? Answer::kAbsent : Answer::kAlias;
 }
 
 }  // namespace mayfly

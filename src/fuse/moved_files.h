@@ -8,6 +8,7 @@
 
 #include "fs/file_system.h"
 #include "fuse/caller.h"
+#include "fuse/system_call.h"
 #include "metadata/records.h"
 
 namespace mayfly {
@@ -18,19 +19,25 @@ namespace mayfly {
 /// run on the executor.
 class MovedFiles {
  public:
-  /// Returns whether `thread` is in a `rename`, or nothing if its call is hidden.
-  using RenameQuery = std::function<Task<std::optional<bool>>(pid_t thread)>;
+  /// See `find_rename_call`.
+  using RenameQuery = std::function<Task<std::optional<RenameCall>>(pid_t thread)>;
 
-  MovedFiles(FileSystem& file_system, RenameQuery is_renaming)
-      : file_system_(file_system), is_renaming_(std::move(is_renaming)) {}
+  /// The last two make the kernel send the RENAME, which the store decides by names.
+  enum class Answer : uint8_t {
+    kFile,
+    kAlias,   ///< Right for either name of the call. See `DirectoryNodes`.
+    kAbsent,  ///< Only for the new name. With RENAME_NOREPLACE, the kernel refuses any entry there.
+  };
+
+  MovedFiles(FileSystem& file_system, RenameQuery find_rename_call)
+      : file_system_(file_system), find_rename_call_(std::move(find_rename_call)) {}
 
   /// `file` is empty if the lookup has failed.
   void record_lookup(Caller caller, EntryName name, std::optional<FileId> file);
   void forget_lookups(Caller caller) { lookups_.erase(caller.thread); }
 
-  /// Returns whether `caller`, whose last lookup has found `file`, may be in a `rename` and has
-  /// found the same file under its previous name, which it may have lost since.
-  Task<bool> is_rename_overtaken(Caller caller, Attributes file);
+  /// Returns the answer to the last lookup of `caller`, which has found `file`.
+  Task<Answer> select_answer(Caller caller, Attributes file);
 
  private:
   struct Lookup {
@@ -42,11 +49,13 @@ class MovedFiles {
   struct RecentLookups {
     Lookup previous;
     Lookup last;
+    uint64_t serial = 0;
   };
 
   FileSystem& file_system_;
-  RenameQuery is_renaming_;
+  RenameQuery find_rename_call_;
   absl::flat_hash_map<pid_t, RecentLookups> lookups_;
+  uint64_t lookup_count_ = 0;
 };
 
 }  // namespace mayfly

@@ -38,9 +38,10 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
       translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
-  const bool needs_alias =
-      co_await resolver_.get_moved_files().is_rename_overtaken(caller, attributes);
-  co_return EntryReply{.attributes = attributes, .needs_alias = needs_alias};
+  using Answer = MovedFiles::Answer;
+  const Answer answer = co_await resolver_.get_moved_files().select_answer(caller, attributes);
+  if (answer == Answer::kAbsent) co_return Error{ENOENT};
+  co_return EntryReply{.attributes = attributes, .needs_alias = answer == Answer::kAlias};
 }
 
 Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, FileId file) {

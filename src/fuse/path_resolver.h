@@ -31,12 +31,12 @@ class PathResolver {
 
   PathResolver(
       Executor& executor, FileSystem& file_system,
-      MovedFiles::RenameQuery is_renaming = [](pid_t) -> Task<std::optional<bool>> {
+      MovedFiles::RenameQuery find_rename_call = [](pid_t) -> Task<std::optional<RenameCall>> {
         co_return std::nullopt;
       })
       : executor_(executor),
         file_system_(file_system),
-        moved_files_(file_system, std::move(is_renaming)) {}
+        moved_files_(file_system, std::move(find_rename_call)) {}
 
   /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);

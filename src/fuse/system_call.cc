@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstdio>
 #include <sstream>
 #include <thread>
 
@@ -169,10 +170,24 @@ bool is_descriptor_of(pid_t thread, int descriptor, FileId file) {
          status.stx_ino == get_inode_number(file);
 }
 
-std::optional<bool> is_renaming(pid_t thread) {
+std::optional<RenameCall> find_rename_call(pid_t thread) {
   const std::optional<SystemCall> call = find_system_call(thread, kSynchronousAttemptCount);
   if (!call) return std::nullopt;
-  return is_one_of(call->number, {SYS_rename, SYS_renameat, SYS_renameat2});
+  if (!is_one_of(call->number, {SYS_rename, SYS_renameat, SYS_renameat2})) return RenameCall();
+  const auto read_last_component = [&](size_t argument_index) {
+    std::array<char, PATH_MAX + 1> text = {};
+    const AddressRange address = {call->arguments.at(argument_index), PATH_MAX};
+    read_thread_memory(thread, {&address, 1}, std::as_writable_bytes(std::span(text)));
+    std::string_view path = text.data();
+    while (path.ends_with('/')) path.remove_suffix(1);
+    return std::string(path.substr(path.rfind('/') + 1));
+  };
+  const bool has_directories = call->number != SYS_rename;
+  return RenameCall{
+      .is_rename = true,
+      .is_exclusive = call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0,
+      .source_name = read_last_component(has_directories ? 1 : 0),
+      .target_name = read_last_component(has_directories ? 3 : 1)};
 }
 
 }  // namespace mayfly

@@ -73,7 +73,15 @@ std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall&
 
 bool is_descriptor_of(pid_t thread, int descriptor, FileId file);
 
-/// Returns whether `thread` is blocked in a call of the `rename` family, if /proc shows its call.
-std::optional<bool> is_renaming(pid_t thread);
+struct RenameCall {
+  bool is_rename = false;
+  bool is_exclusive = false;  ///< It has RENAME_NOREPLACE.
+  /// The last components of the two paths. Empty if they cannot be read.
+  std::string source_name;
+  std::string target_name;
+};
+
+/// Describes the call in which `thread` is blocked, if /proc shows it.
+std::optional<RenameCall> find_rename_call(pid_t thread);
 
 }  // namespace mayfly

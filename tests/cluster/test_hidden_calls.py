@@ -1,5 +1,6 @@
 """Calls that /proc hides from the daemon, as Yama does. Here the store is in a PID namespace."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
@@ -222,3 +223,21 @@ def test_hidden_open_of_a_path_that_is_being_replaced_succeeds(paths):
 def test_one_of_concurrent_hidden_renames_succeeds(directories):
     create_tasks(directories[0], "/", Path.touch)
     assert claim_tasks(directories, "/") == list(range(TASK_COUNT))
+
+
+@pytest.mark.xfail(strict=False, raises=OSError,
+                   reason="The repetition of a call cannot be recognized for the thread id 0")
+def test_hidden_link_of_a_name_that_is_being_replaced_gives_no_estale(directories):
+    def link_latest(directory):
+        with contextlib.suppress(FileNotFoundError):  # As on a local disk.
+            os.link(directory / "latest", directory / "snapshot")
+            os.unlink(directory / "snapshot")
+
+    def replace_latest(directory):
+        path = directory / f"next{directories.index(directory)}"
+        path.touch()
+        path.rename(directory / "latest")
+
+    replace_latest(directories[0])
+    steps = zip([link_latest, replace_latest, replace_latest], directories)
+    run_in_parallel(lambda step: [step[0](step[1]) for _ in range(1000)], list(steps))

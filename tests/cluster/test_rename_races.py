@@ -1,6 +1,7 @@
 """Calls whose lookups race with another node's `rename`."""
 
 import contextlib
+import ctypes
 import errno
 import functools
 import os
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.posix import open_descriptor, run_in_parallel
+from support.posix import MIB, open_descriptor, run_in_parallel
 from support.renames import TASK_COUNT, claim_tasks, create_tasks
 
 pytest_plugins = ["posix_fixtures"]
@@ -37,6 +38,32 @@ def test_one_of_concurrent_renames_to_an_outdated_name_succeeds(directories, is_
     assert claim_tasks(directories, "/") == list(range(TASK_COUNT))
 
 
+def test_losers_of_an_exclusive_rename_get_enoent(directories):
+    def rename_exclusively(source, target):
+        at_fdcwd, rename_noreplace = -100, 1
+        if libc.renameat2(at_fdcwd, source.encode(), at_fdcwd, target.encode(), rename_noreplace):
+            raise OSError(ctypes.get_errno(), "renameat2")
+
+    libc = ctypes.CDLL(None, use_errno=True)
+    create_tasks(directories[0], "-", Path.touch)
+    assert claim_tasks(directories, "-", rename_exclusively) == list(range(TASK_COUNT))
+
+
+def test_one_of_concurrent_renames_succeeds_beside_a_readahead(directories):
+    def rename_after_readahead(source, target):
+        descriptor = descriptors[Path(source).parent]
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        os.posix_fadvise(descriptor, 0, MIB, os.POSIX_FADV_WILLNEED)
+        os.rename(source, target)
+
+    (directories[0] / "input").write_bytes(b"x" * MIB)
+    create_tasks(directories[0], "-", Path.touch)
+    with contextlib.ExitStack() as stack:
+        descriptors = {path: stack.enter_context(open_descriptor(path / "input", os.O_RDONLY))
+                       for path in directories}
+        assert claim_tasks(directories, "-", rename_after_readahead) == list(range(TASK_COUNT))
+
+
 def test_lock_that_is_taken_by_rename_has_one_holder(directories):
     def count_failed_releases(directory):
         count = 0
@@ -59,6 +86,7 @@ def test_rename_between_hard_links_changes_nothing(directories):
     with open(first) as file:
         first.rename(second)
         assert os.fstat(file.fileno()).st_nlink == 2
+        assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(first)
     for directory in directories:
         assert {path.name: (path.read_text(), path.stat().st_nlink)
                 for path in directory.iterdir()} == {"first": ("data", 2), "second": ("data", 2)}

@@ -11,7 +11,7 @@ from support.posix import run_in_parallel
 TASK_COUNT = 200
 
 
-def claim_tasks(directories, separator):
+def claim_tasks(directories, separator, rename=os.rename):
     """Renames each old task to new in all `directories` at once. Returns each success's index."""
     def claim_in_directory(directory):
         indexes = []
@@ -19,7 +19,7 @@ def claim_tasks(directories, separator):
             barrier.wait(120)
             time.sleep(random.random() * 0.001)
             with contextlib.suppress(FileNotFoundError):
-                os.rename(*(f"{directory}/{state}{separator}{index}" for state in ("old", "new")))
+                rename(*(f"{directory}/{state}{separator}{index}" for state in ("old", "new")))
                 indexes.append(index)
         return indexes
 
