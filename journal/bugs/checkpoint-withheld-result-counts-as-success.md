@@ -14,3 +14,8 @@ State: fixed
 - **Cost:** The job also fails for a log or temporary file that no later attempt writes, if the close of a duplicate
   descriptor had followed its last write. An empty file only gets the warning, because a shell closes a duplicate of
   each redirection. One more field in a writer's report.
+- **Failed attempts:** An independent tester (a model) found two faults in the first version. A preempted job failed for
+  a temporary file that its final stage-out had already saved as partial; such a file now only gets the warning, and
+  [a kill of the daemons remains](checkpoint-temporary-result-fails-resumed-job.md). And the report line of an unchanged
+  input counted as a later version (`test_unchanged_input_does_not_stand_for_a_withheld_result`); a version now counts
+  only if its mtime is not older than the copy's, so an input with an mtime in the future still does.

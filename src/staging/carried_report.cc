@@ -43,6 +43,16 @@ bool is_withheld_result(const ReportLine& line) {
   return line.record.warning == staging::kWithheldResultWarning;
 }
 
+/// Returns whether `path` precedes the withheld result of `line`. So does an unchanged input, which
+/// gets a line in each attempt.
+bool precedes_withheld_result(const std::string& path, const ReportLine& line) {
+  if (!is_withheld_result(line)) return false;
+  const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(path);
+  if (!file) return file.get_code() != ENOENT;
+  const Result<ArchiveAttributes> copy = get_posix_archive().get_attributes(get_file_path(line));
+  return !copy || file->preserved.mtime_ns < copy->preserved.mtime_ns;
+}
+
 /// A failed line leaves the archive's file, and thus its earlier line, as it was. The line of an
 /// unpublished precopy precedes that of its own attempt's file, and a later attempt's replaces it.
 void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
@@ -51,9 +61,10 @@ void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
   if (is_withheld_result(line) &&
       get_posix_archive().get_attributes(get_file_path(line)).get_code() == ENOENT)
     return;
-  const auto final_path = staging::find_unpublished_path(line.record.path);
-  if (final_path && known_paths.contains_path(join_path(line.archive_directory, *final_path)))
-    return;
+  if (const auto final_path = staging::find_unpublished_path(line.record.path)) {
+    const std::string path = join_path(line.archive_directory, *final_path);
+    if (known_paths.contains_path(path) && !precedes_withheld_result(path, line)) return;
+  }
   on_line({line.archive_directory, line.record});
 }
 

@@ -709,8 +709,10 @@ class PrecopyRecovery {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(kept_path, *kept, *record));
       std::string relative_path = strip_directory(kept_path, archive_directory_);
       if (!is_equal || (!records.empty() && records.back().path == relative_path)) continue;
-      // A shell closes a duplicate of each file's descriptor before the first write.
-      const bool may_be_closed = record->is_unconfirmed && record->attributes.size != 0;
+      // A shell closes a duplicate of each file's descriptor before the first write. A final
+      // stage-out has seen how the writers of an open file ended, and has published a closed one.
+      const bool may_be_closed = record->is_unconfirmed && record->attributes.size != 0 &&
+                                 !(record->is_open && publishing_);
       records.push_back(
           {.path = std::move(relative_path),
            .size = record->attributes.size,

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from support.precopies import kill_job
+from support.precopies import kill_job, write_contents
 from support.staging import read_report
+from support.store import wait_for_exit
 from support.system import wait_until
 
 PRELUDE = """
@@ -18,7 +19,7 @@ from pathlib import Path
 archive = Path(sys.argv[1])
 os.chdir(os.environ["MAYFLY_ROOT"])
 os.makedirs("state", exist_ok=True)
-os.mkdir("results")
+os.makedirs("results", exist_ok=True)
 def wait_for_commit(name, text):
     path = archive / "state" / name
     while not path.exists() or path.read_text() != text:
@@ -93,6 +94,70 @@ time.sleep(300)""", "--checkpoint-marker", "DONE", *options)
     job = spawn_job("")
     _, errors = job.communicate(timeout=120)
     assert job.returncode == (0 if (tmp_path / "results/volume").exists() else 123), errors
+
+
+INHERITING_CHILD = """
+with open("results/volume", "w") as file:
+    child = subprocess.Popen(["sleep", "300"], pass_fds=[file.fileno()])
+    file.write("whole")
+Path("state/DONE").write_text("1")
+time.sleep(300)"""
+
+
+def test_terminated_job_publishes_a_result_that_an_idle_child_has_open(spawn_job, tmp_path):
+    job = spawn_job(INHERITING_CHILD, "--checkpoint-marker", "DONE")
+    wait_for_marker(tmp_path, "1")
+    job.terminate()
+    job.communicate(timeout=120)
+    assert (tmp_path / "results/volume").read_text() == "whole"
+
+
+def test_unchanged_input_does_not_stand_for_a_withheld_result(store, spawn_job, tmp_path):
+    write_contents(tmp_path / "results", {"volume": b"input"})
+    os.utime(tmp_path / "results/volume", (1, 1))
+    options = ["--checkpoint-marker", "DONE", "--stage-in", tmp_path / "results", "/results"]
+    job = spawn_job(INHERITING_CHILD, *options)
+    wait_for_marker(tmp_path, "1")
+    kill_job(store, job)
+    rewrite = 'Path("results/volume").write_text("again")'
+    for program, expected_code in [("", 123), ("", 123), (rewrite, 0)]:
+        wait_for_exit(spawn_job(program, *options), expected_code)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_resumed_job_may_rename_its_temporary_result(store, spawn_job, tmp_path, request,
+                                                     is_killed):
+    job = spawn_job("""
+file = open("results/out.tmp", "w")
+subprocess.run(["echo", "half"], stdout=file)
+Path("state/DONE").write_text("1")
+time.sleep(300)""", "--checkpoint-marker", "DONE")
+    wait_for_marker(tmp_path, "1")
+    if is_killed:
+        kill_job(store, job)
+        request.applymarker(expect_failure("no report line shows that out.tmp was written again"))
+    else:
+        job.terminate()
+        job.communicate(timeout=120)
+    wait_for_exit(spawn_job("""
+Path("results/out.tmp").write_text("whole")
+os.rename("results/out.tmp", "results/out")"""), 0)
+
+
+@expect_failure("the close of a duplicate descriptor discards the size of the closed contents")
+def test_restart_publishes_the_closed_version_of_an_appended_result(store, spawn_job, run_job,
+                                                                    tmp_path):
+    job = spawn_job("""
+Path("results/table").write_text("closed")
+descriptor = os.open("results/table", os.O_WRONLY | os.O_APPEND)
+os.write(descriptor, b" appended")
+os.close(os.dup(descriptor))
+Path("state/DONE").write_text("1")
+time.sleep(300)""", "--checkpoint-marker", "DONE")
+    wait_for_marker(tmp_path, "1")
+    kill_job(store, job)
+    run_job("")
+    assert (tmp_path / "results/table").exists()
 
 
 def test_restart_does_not_publish_a_result_that_a_child_will_write(store, spawn_job, run_job,
