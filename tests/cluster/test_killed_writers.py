@@ -436,7 +436,9 @@ def test_unmapped_file_is_complete_despite_the_immediate_loss_of_its_node(store,
              "os.write(descriptor, b'y'); libc = ctypes.CDLL(None);"
              "libc.mmap.restype = ctypes.c_void_p;"
              "address = libc.mmap(None, 100, 3, 1, descriptor, None); os.close(descriptor);"
-             "os.kill(node['pid'], 19); time.sleep(0.1);"
+             "os.kill(node['pid'], 19); time.sleep(0.1); import pathlib\n"
+             "paths = list(pathlib.Path('/proc/%d/task' % node['pid']).glob('*/status'))\n"
+             "while not all('(stopped)' in path.read_text() for path in paths): time.sleep(0.01)\n"
              "libc.munmap(ctypes.c_void_p(address), 100)")
     run_writer_on_lost_node(store, tmp_path, [], 100, steps, 0)
 

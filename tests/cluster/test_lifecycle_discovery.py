@@ -131,7 +131,8 @@ def test_restarted_ranks_without_running_marker_form_no_second_store(store, daem
         spawn_rank = reboot_two_of_four_ranks(store, daemons, are_others_paused=True)
         for marker in store.directory.parent.glob("secret.*.running"):
             marker.unlink()
-        first, _ = spawn_rank(0, "--deadline=6s"), spawn_rank(1, "--deadline=6s")
+        # The exclusion takes half of --deadline. A timeout of the bring-up would hide the bug.
+        first, _ = spawn_rank(0, "--deadline=20s"), spawn_rank(1, "--deadline=20s")
     assert not any(" is ready at " in line for line in first.stderr)
 
 

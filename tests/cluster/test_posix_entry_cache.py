@@ -57,10 +57,11 @@ def test_recreated_directory_is_visible_after_a_failed_local_rmdir(directories):
 # Opens argv[1] with O_PATH, which sends nothing but LOOKUPs, after a line of input. Once the file
 # argv[2] exists, prints whether argv[1] still does.
 OPEN_PATH = """
-import os, sys
+import contextlib, os, sys
 print("ready", flush=True)
 sys.stdin.readline()
-os.open(sys.argv[1], os.O_PATH)
+with contextlib.suppress(FileNotFoundError):  # Under load, the rename can come first.
+    os.open(sys.argv[1], os.O_PATH)
 while not os.path.exists(sys.argv[2]):
     pass
 print(os.path.exists(sys.argv[1]), flush=True)
