@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** a truncate to a size above 0, `fallocate`, and an `fsync` or `O_SYNC` write after a `write`, wait until each node with a
   readable descriptor has raised its kernel's size. A node does not wait while its own resize of the file does, since its
   kernel's size is frozen until that reply; it updates the size afterwards. Nor does it wait for over 5 s.
-  [A `write` alone is another bug](mount-unsynced-extension-drops-mapped-stores.md).
+  [A `write` alone stays open](mount-unsynced-extension-drops-mapped-stores.md).
 - **Test:** `test_stores_into_another_nodes_extension_are_written` in `tests/cluster/test_mapping_updates.py`.
 - **Cost:** up to one request for a truncate. If another node has the file open, a round of calls as for a `close`, which
   waits for the eviction of a silent node. Pages are compared only if the size has grown. Five workers on three nodes that

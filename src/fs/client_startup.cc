@@ -23,13 +23,12 @@ Task<Status> restore_hold(Client& client, FileRef file, LeaseId lease) {
                                      });
 }
 
-/// No close or write has updated this node's mount while it was evicted.
+/// No close has updated this node's mount while it was evicted.
 Task<> restore_hold_and_mount(Client& client, FileRef file, LeaseId lease) {
   const FileId id = file->get_id();
   if (!co_await restore_hold(client, std::move(file), lease)) co_return;
   // It fails if `lease` has ended, and the next rejoin repeats it.
-  for (const MountAction action : {MountAction::kDropLastPage, MountAction::kRevalidate})
-    std::ignore = co_await serve_mount_update(client, {id, lease, action});
+  std::ignore = co_await serve_mount_update(client, {id, lease, MountAction::kRevalidate});
 }
 
 /// Each shard has a limit of its own, so that one that is unavailable delays no other.

@@ -3,10 +3,7 @@
 namespace mayfly {
 
 FileActivity& FileState::get_activity() {
-  if (!activity) {
-    activity = std::make_unique<FileActivity>();
-    activity->min_size = inode.attributes.size;
-  }
+  if (!activity) activity = std::make_unique<FileActivity>();
   return *activity;
 }
 
@@ -18,7 +15,6 @@ void FileState::update_inode(InodeState state) {
   if (state.attributes.version < inode.attributes.version) return;
   if (state.generation != inode.generation) filled_size = 0;
   inode = std::move(state);
-  if (activity) activity->min_size = std::min(activity->min_size, inode.attributes.size);
 }
 
 Attributes FileState::get_attributes() const {

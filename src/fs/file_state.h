@@ -63,10 +63,6 @@ struct FileActivity {
   uint64_t propagated_change_count = 0;  ///< Those that no other node's kernel can have missed.
   bool has_found_readers = false;        ///< `MountAction::kFindReaders` has failed with EBUSY.
   std::optional<uint64_t> probed_deferral_serial;  ///< `deferral_serial` at its last request.
-  uint64_t last_page_count = 0;           ///< Of the calls with `MountAction::kAnnounceLastPage`.
-  uint64_t dropped_last_page_count = 0;   ///< Those that a `kDropLastPage` has followed.
-  bool may_have_missed_last_page = true;  ///< Only registered writers get those calls.
-  uint64_t min_size = 0;  ///< The lowest size that the node has known during this activity.
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
   std::vector<CallingProcess> writable_openers;  ///< One for each writable handle.
@@ -87,7 +83,6 @@ struct FileActivity {
 
   void suspend_writing() {
     is_writer = is_polled = false;
-    may_have_missed_last_page = true;
     end_deferral();
   }
 };

@@ -38,25 +38,10 @@ Task<Result<bool>> may_have_readers(Client& client, FileState& file, Duration ti
   co_return activity.has_found_readers;
 }
 
-Task<Status> drop_last_pages(Client& client, FileState& file, Duration timeout) {
-  FileActivity& activity = file.get_activity();
-  if (activity.may_have_missed_last_page && file.inode.attributes.has_several_writers)
-    ++activity.last_page_count;
-  activity.may_have_missed_last_page = !activity.is_writer;
-  const uint64_t count = activity.last_page_count;
-  if (activity.dropped_last_page_count >= count) co_return {};
-  if (file.get_attributes().size <= activity.min_size) co_return {};  // No write has extended it.
-  CO_RETURN_IF_ERROR(co_await share_request(client, file, MountAction::kDropLastPage, timeout));
-  activity.dropped_last_page_count = std::max(activity.dropped_last_page_count, count);
-  co_return {};
-}
-
 }  // namespace
 
 Task<Status> request_mount_updates(Client& client, FileState& file, MountAction action,
                                    Duration timeout) {
-  if (action == MountAction::kDropLastPage)
-    co_return co_await drop_last_pages(client, file, timeout);
   FileActivity& activity = file.get_activity();
   const uint64_t change_count = activity.change_count;
   const bool revalidates = action == MountAction::kRevalidate;
@@ -77,11 +62,8 @@ Task<Status> request_mount_updates(Client& client, FileState& file, MountAction 
 Task<Result<UpdateMount::Reply>> serve_mount_update(Client& client, UpdateMount request) {
   if (request.lease != client.node.membership.get_lease_id()) co_return Error{kNotServing};
   UpdateMount::Reply reply;
-  if (request.action == MountAction::kAnnounceLastPage) {
-    ++client.cache.get_file(request.file)->get_activity().last_page_count;
-  } else if (const FileCache::MountHandler& handler = client.cache.get_mount_handler()) {
+  if (const FileCache::MountHandler& handler = client.cache.get_mount_handler())
     reply.has_readers = co_await handler(request.file, request.action);
-  }
   co_return reply;
 }
 

@@ -9,9 +9,8 @@ namespace mayfly {
 
 /// Sends no message for `MountAction::kRevalidate` and `kRaiseSize` if no other node can have
 /// missed a change of this one, or if it defers its flushes, has further writable handles and has
-/// found no reader. Sends `kDropLastPage` only if the file has grown, and a last page may have been
-/// announced since the previous one. It waits beyond `timeout` while the shard is served, since the
-/// time that a mount needs grows with its mapped pages.
+/// found no reader. It waits beyond `timeout` while the shard is served, since the time that a
+/// mount needs grows with its mapped pages.
 Task<Status> request_mount_updates(Client& client, FileState& file, MountAction action,
                                    Duration timeout);
 

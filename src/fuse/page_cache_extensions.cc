@@ -3,17 +3,9 @@
 // A kernel raises SIGBUS for a page beyond its size, and omits from a writeback the stores into its
 // last page that lie beyond it. It sends no request in either case. So an extension reaches all
 // kernels before the truncate, `fallocate` or sync returns.
-//
-// A round of calls for each `write` would cost too much, so a write protects only the last page.
-// Before a kernel gets that page for a file with O_RDWR, its node announces it to all writers, and
-// then raises the kernel's size to that of the file. The next write of each writer has the page
-// dropped before it returns. So a store into a range that a completed write has added lies within
-// the kernel's size, or raises SIGBUS. The cached mode announces nothing, since its own writes
-// use that page.
 
 #include "fs/client.h"
 #include "fuse/page_cache.h"
-#include "fuse/task_timeout.h"
 
 namespace mayfly {
 namespace {
@@ -21,73 +13,7 @@ namespace {
 /// The updates of many files can take all threads while they wait for resizes on their own node.
 constexpr Duration kSizeUpdateTimeout = 5s;
 
-/// A concurrent truncate can lower the size again, and then waits for the pending READ.
-constexpr Duration kRaiseTimeout = 250ms;
-constexpr int kMaxRaiseCount = 40;
-
 }  // namespace
-
-Task<Result<MappedPages::PageData>> PageCache::read_announced_pages(KernelFile file,
-                                                                    uint64_t offset,
-                                                                    uint64_t length, pid_t thread) {
-  CO_ASSIGN_OR_RETURN(MappedPages::PageData data,
-                      co_await read_pages(file, offset, length, thread));
-  if (!data.has_last_page) co_return data;
-  data = {};
-  CO_RETURN_IF_ERROR(co_await announce_last_page(*files_.at(file.id)));
-  co_return co_await read_pages(file, offset, length, thread);
-}
-
-/// Call it for a pending READ of the last page, and read the page afterwards.
-Task<Status> PageCache::announce_last_page(CachedFile& cached) {
-  const FileId file = cached.validated.id;
-  ++cached.last_page_count;
-  CO_RETURN_IF_ERROR(co_await file_system_.update_mounts(file, MountAction::kAnnounceLastPage));
-  uint64_t size = kMaxFileSize;
-  for (int raise_count = 0; raise_count < kMaxRaiseCount; ++raise_count) {
-    CO_ASSIGN_OR_RETURN(const KernelAttributes kernel, co_await descriptors_.get_attributes(file));
-    if (kernel.size >= size) co_return {};
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await file_system_.measure_attributes(file));
-    size = std::min(size, attributes.size);
-    if (kernel.size >= size) co_return {};
-    cached.written_end = std::max(cached.written_end, size);
-    co_await wait_with_timeout(executor_, raise_kernel_size(file, size), kRaiseTimeout);
-    mark_outdated(file);
-  }
-  co_return make_error(EIO, "cannot raise the kernel's size of inode {} to {}", file, size);
-}
-
-Task<Status> PageCache::drop_last_pages(FileId file) {
-  const Status status = co_await file_system_.update_mounts(file, MountAction::kDropLastPage);
-  co_return status.get_code() == ESTALE ? Status() : status;
-}
-
-/// A resize on this node holds the page's writeback back, and may be waiting for the node that has
-/// sent this update. The drop then finishes later.
-Task<> PageCache::serve_last_page_drop(FilePointer cached) {
-  const uint64_t count = cached->last_page_count;
-  if (cached->dropped_last_page_count >= count) co_return;
-  executor_.spawn(drop_last_page(cached));
-  const TimePoint deadline = executor_.get_time() + kSizeUpdateTimeout;
-  while (cached->dropped_last_page_count < count && cached->propagating_resize_count == 0 &&
-         co_await size_update_changed_.wait(deadline)) {
-  }
-}
-
-Task<> PageCache::drop_last_page(FilePointer cached) {
-  const FileId file = cached->validated.id;
-  const uint64_t count = cached->last_page_count;
-  const Result<KernelAttributes> kernel = co_await descriptors_.get_attributes(file);
-  if (!find_file(file)) descriptors_.close_file(file);
-  if (!kernel || kernel->size % get_page_size() != 0) {
-    const FileRange range =
-        kernel ? FileRange{file, kernel->size, kernel->size + 1} : FileRange{file, 0, kMaxFileSize};
-    std::ignore = co_await pages_.invalidate_pages(range, 0);  // It fails only without the mount.
-  }
-  cached->dropped_last_page_count = std::max(cached->dropped_last_page_count, count);
-  size_update_changed_.notify_all();
-}
 
 Task<Status> PageCache::propagate_resize(FileId file, uint64_t size) {
   const FilePointer cached = find_file(file);

@@ -10,9 +10,6 @@ enum class MountAction : uint8_t {
   kRevalidate,   ///< Bring the kernel's size and pages up to date.
   kFindReaders,  ///< Change nothing, but fail with EBUSY if a mount has a readable descriptor.
   kRaiseSize,    ///< As `kRevalidate`, if the kernel's size is too low for a readable descriptor.
-  /// Make the next write of each writer request `kDropLastPage`; see fuse/page_cache_extensions.cc.
-  kAnnounceLastPage,
-  kDropLastPage,  ///< Drop the page that contains the kernel's size, if it was announced.
 };
 
 }  // namespace mayfly

@@ -7,17 +7,12 @@
 namespace mayfly {
 namespace {
 
-bool concerns_only_writers(MountAction action) {
-  return action == MountAction::kWriteBack || action == MountAction::kAnnounceLastPage ||
-         action == MountAction::kDropLastPage;
-}
-
 /// Returns the members that `action` concerns, under their current lease ids.
 std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, const Inode& inode,
                                      MountAction action) {
   const NodeContext& context = shard.get_context();
   Users nodes = inode.writers;
-  if (!concerns_only_writers(action)) {
+  if (action != MountAction::kWriteBack) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
     // A store of two nodes does not list its readers.
     if (context.get_view().get_node_count() <= kMinMemberCount) {

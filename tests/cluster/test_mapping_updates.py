@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import mmap
 import os
-import threading
 
 import pytest
 
@@ -66,39 +65,14 @@ def test_stores_into_another_nodes_extension_are_written(directories, paths, fla
             assert read_file(paths[2], offset, 4) == b"data"
 
 
-def test_store_into_another_nodes_unsynced_extension_is_written(request, directories, paths,
-                                                                write_unclosed):
-    if not uses_direct_reads(paths[0]):
-        request.applymarker(pytest.mark.xfail(
-            strict=True, raises=AssertionError, reason="the cached mode announces no last page"))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write updates no other mount")
+def test_store_into_another_nodes_unsynced_extension_is_written(directories, paths, write_unclosed):
     paths[0].write_bytes(b"header")
     with Client(directories[1]) as mapper:
         _, address = mapper.call(open_mapping)
         write_unclosed(paths[0], bytes(1000), "ab")
         mapper.call(store_and_sync, address, 200, b"data")
         assert read_file(paths[2], 200, 4) == b"data"
-
-
-@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY | os.O_APPEND], ids=["pwrite", "append"])
-@pytest.mark.parametrize("is_writer_first", [False, True], ids=["mapper_first", "writer_first"])
-@pytest.mark.parametrize("shared_mounts", ["direct_reads"], indirect=True)
-def test_stores_follow_each_unsynced_extension(directories, paths, flags, is_writer_first):
-    """The last page is cached before each write, and every tenth write enters a new page."""
-    record_size, record_count = 400, 30
-    paths[0].write_bytes(b"." * record_size)
-    with Client(directories[1]) as mapper, contextlib.ExitStack() as stack:
-        if is_writer_first:
-            writer = stack.enter_context(open_descriptor(paths[0], flags))
-            os.pwrite(writer, b".", record_size - 1)
-        _, address = mapper.call(open_mapping)
-        assert mapper.call(load_bytes, address, 1) == b"."
-        if not is_writer_first:
-            writer = stack.enter_context(open_descriptor(paths[0], flags))
-        offsets = range(record_size, record_count * record_size, record_size)
-        for offset in offsets:
-            os.pwrite(writer, b"." * record_size, offset)
-            mapper.call(store_and_sync, address, offset + 8, b"data")
-        assert {read_file(paths[2], offset + 7, 6) for offset in offsets} == {b".data."}
 
 
 def is_page_accessible(address):
@@ -117,27 +91,6 @@ def test_page_beyond_the_old_size_follows_an_unsynced_extension(directories, pat
             assert mapper.call(is_page_accessible, address)
         write_unclosed(paths[0], b"new", "ab")
         assert mapper.call(is_page_accessible, address + mmap.PAGESIZE)
-
-
-@pytest.mark.sanitizer
-@pytest.mark.parametrize("shared_mounts", ["direct_reads"], indirect=True)
-def test_appenders_store_into_each_others_records(paths):
-    """Each write waits for the last pages of nodes whose own writes and page faults are waiting."""
-    record_size, round_count = 60, 20
-    barrier = threading.Barrier(3, timeout=120)
-
-    def append_and_store(rank):
-        with open_descriptor(paths[rank], os.O_RDWR) as descriptor:
-            address = map_beyond_end(descriptor, MIB, mmap.PROT_READ | mmap.PROT_WRITE)
-            for index in range(round_count):
-                os.pwrite(descriptor, b"." * record_size, (3 * index + rank) * record_size + 1)
-                barrier.wait()
-                store_and_sync(address, (3 * index + (rank + 1) % 3) * record_size + 1, b"x")
-            ctypes.CDLL(None).munmap(ctypes.c_void_p(address), ctypes.c_size_t(MIB))
-
-    paths[0].write_bytes(b"!")
-    run_in_parallel(append_and_store, range(3))
-    assert paths[0].read_bytes() == b"!" + b"x".ljust(record_size, b".") * 3 * round_count
 
 
 @pytest.mark.sanitizer
