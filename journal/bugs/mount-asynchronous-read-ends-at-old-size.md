@@ -16,3 +16,9 @@ State: open
   request to fail.
 - **Failed attempts:** polling `O_RDWR` files was rejected without a trial: it only bounds the delay, and each
   poll can ask every writer.
+
+  The round of an `fsync` after every direct `write` passed this test, and removed [the `SIGBUS` of new
+  pages](mount-unsynced-extension-drops-mapped-stores.md) in its test. It was left out because each write then waits for every
+  node that has the file open, and it could not be tested with many nodes or with faults. In two runs on a loaded machine,
+  twelve nodes wrote 1,500 to 1,600 blocks a second to one file instead of about 9,000, and a small write took 0.4 to 0.7 ms
+  beside two readers instead of 0.2.

@@ -11,3 +11,5 @@ State: fixed
 - **Test:** `test_read_below_the_old_size_updates_the_size` in `tests/cluster/test_mapping_updates.py`.
 - **Cost:** as in the cached mode, each `read` of a file that another node has open for writing sends a request to its
   primary, which can poll the writers.
+  Beside an idle writer, a `pread` of 4 KiB took 126 us instead of 47 in a tester's run, and 90 to 130 instead of 76 to 109 in two
+  others. Beside a paused writer, 8 of 8 such reads waited for its eviction instead of 3 of 8.
