@@ -1,18 +1,17 @@
-# Without a marker, a commit lacked a closed file that was open again
+# Without a marker, a commit lacks a closed file that is open again
 
-State: fixed
+State: open
 
 - **Found by:** a review of the code (a model).
-- **Symptom:** A file was closed with data, or staged in, and no commit had it. While a live writer had unsynced writes
-  without `O_APPEND`, commits lacked it. A restart staged such an input in again, unless it was renamed.
-- **Cause:** `Attributes::closed_size` showed closed contents only for appends and [dead
+- **Symptom:** A file was closed with data, or staged in, and no commit has it. While a live writer has unsynced writes
+  without `O_APPEND`, commits lack it. A restart stages such an input in again, unless it was renamed.
+- **Cause:** `Attributes::closed_size` shows closed contents only for appends and [dead
   writers](checkpoint-dead-writer-drops-extended-file.md).
-- **Fix:** It shows them for live writers too, and the cut has such a file with its current bytes. An input that is being
-  overwritten under its own path is still left out, because a restart stages in a whole version of it.
-- **Test:** `ClosedFileThatIsBeingWrittenIsNotLeftOut` and `CutOfABusyDirectoryHasAClosedFileThatIsBeingOverwritten` in
-  `tests/staging/checkpoint_order_test.cc`;
-  `tests/cluster/test_checkpoint_inputs.py::test_inferred_commit_lacks_only_the_overwritten_input_that_a_restart_gets`.
-- **Cost:** Such a commit needs a cut, and can have half an overwrite, as a local disk would after a crash. After the
-  leader's death that also holds for an input.
-- **Failed attempts:** The first version still left an overwritten file out of the cut of a directory that never stands
-  still. The cluster test showed that an ordinary program gets such a cut before its marker has been inferred.
+- **Fix:** None.
+- **Test:** `InferredCommitHasAClosedFileThatIsBeingExtended` in `tests/staging/checkpoint_order_test.cc`, expected to
+  fail.
+- **Cost:** None.
+- **Failed attempts:** `get_closed_size` reported `had_synced_data` for live writers too, and each cut had such a file
+  with its current bytes. It was reverted after an independent tester (a model) found two worse faults. A file that was
+  overwritten all the time and had no space for a clone prevented all commits, without a warning. And the cuts of a busy
+  directory had the half-written newest generation of a program that creates its file, closes it and then fills it.

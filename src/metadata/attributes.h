@@ -90,11 +90,11 @@ struct Attributes {
   /// Some data or entries are still only in the archive. It is cleared without a recall or a new
   /// version, and is never set again.
   bool is_importing = false;
-  /// If all unclosed writes are appends, the size before them. With `has_dead_writer()`, the size
-  /// before the `AttributeChange::unsynced_tail` with which the file ends, or else `size` if
-  /// appends have followed a close or sync. Otherwise it is `kUnconfirmedClosedSize`, or
-  /// `kUnknownClosedSize` if other writes have followed a close or sync, or 0. It is current only
-  /// in the result of `collect_attributes`.
+  /// If all unclosed writes are appends, the size before them, and otherwise 0 or
+  /// `kUnconfirmedClosedSize`. It is current only in the result of `collect_attributes`. With
+  /// `has_dead_writer()`, it is the size before the `AttributeChange::unsynced_tail` with which the
+  /// file ends. Without one, it is `size` if appends have followed a close or sync,
+  /// `kUnknownClosedSize` if other writes have, and otherwise 0.
   uint64_t closed_size = 0;
 
   bool has_closed_prefix() const {

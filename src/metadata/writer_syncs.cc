@@ -160,10 +160,7 @@ bool has_unclosed_writes(const Inode& inode) {
 }
 
 uint64_t get_closed_size(const Inode& inode) {
-  if (!has_dead_writer(inode)) {
-    if (inode.writers.empty()) return 0;
-    return inode.closed_size == 0 && inode.had_synced_data ? kUnknownClosedSize : inode.closed_size;
-  }
+  if (!has_dead_writer(inode)) return inode.writers.empty() ? 0 : inode.closed_size;
   if (inode.torn_tail.begin > 0 && inode.torn_tail.end == inode.size) return inode.torn_tail.begin;
   if (inode.size_before_appends > 0) return inode.size;
   return inode.had_synced_data ? kUnknownClosedSize : 0;

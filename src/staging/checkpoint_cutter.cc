@@ -280,12 +280,6 @@ Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Ro
         return trigger.file == FileId() || trigger.file == item.second.contents.file;
       });
     }
-    // Without these, a restart would get no version of a file that was closed.
-    for (const auto& [path, entry] : round.scan.select_reopened_files(committed_)) {
-      const auto input = input_files_.find(path);
-      if (input == input_files_.end() || input->second != entry.contents.file)
-        state.entries.emplace(path, entry);
-    }
     state.entries = round.scan.make_snapshot(committed_, state.entries);
     return make_cut(std::move(state));
   }

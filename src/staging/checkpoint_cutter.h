@@ -62,9 +62,6 @@ class CheckpointCutter final : public CutListener {
   const Snapshot& get_committed() const { return committed_; }
   void set_committed(Snapshot entries);
 
-  /// `files` are those that a restart stages in again if the commit lacks them, by path.
-  void set_input_files(std::map<std::string, FileId> files) { input_files_ = std::move(files); }
-
   /// Returns the `CutState::retained_files` that the committed cut `committed_serial` supersedes,
   /// and that the next cut lacks.
   std::vector<std::string> list_removable_paths(uint64_t committed_serial) const;
@@ -75,8 +72,7 @@ class CheckpointCutter final : public CutListener {
   /// Runs a round that cuts the current state: without declared markers in any case, and otherwise
   /// if the `MarkerPolicy` allows it. Returns that state. Without declared markers, an unsynced
   /// file keeps its committed version, unless it has only been appended to and `includes_logs` is
-  /// set. A closed file without such a version has its current bytes, unless it is an overwritten
-  /// one of `set_input_files`.
+  /// set.
   Task<Result<CheckpointScan>> cut_current_state(bool includes_logs = false);
 
   /// Returns the latest cut that may be committed, or null.
@@ -125,7 +121,6 @@ class CheckpointCutter final : public CutListener {
       worker_context_.watches.get_watch(checkpoint_.store_path).get_recent_changes(),
       executor_.get_time()};
   Snapshot committed_;
-  std::map<std::string, FileId> input_files_;
   /// By path, with the serial of the cut that has superseded each.
   std::map<std::string, std::pair<SnapshotEntry, uint64_t>> retained_files_;
   std::vector<std::shared_ptr<Cut>> cuts_;  ///< The uncommitted ones, oldest first.

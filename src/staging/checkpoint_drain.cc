@@ -272,9 +272,6 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
     CO_ASSIGN_OR_RETURN(const CheckpointScan scan,
                         co_await scan_checkpoint(context_.environment.file_system, checkpoint_));
     CO_ASSIGN_OR_RETURN(next.entries, co_await select_archived_entries(attempt, scan.synced));
-    for (const auto& [path, entry] : scan.synced) {
-      if (!next.entries.contains(path)) input_files_[path] = entry.contents.file;
-    }
     if (scan.directory_mode) next.directory_mode = scan.directory_mode;
     for (const auto& [path, entry] : next.entries) {
       if (entry.type == EntryType::kDirectory) continue;
@@ -466,10 +463,6 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
 
 void CheckpointDrain::record_commit(const Manifest& committed) {
   cutter_->set_committed(committed.entries);
-  std::erase_if(input_files_, [&](const auto& item) {
-    return !committed.may_lack_input(checkpoint_.input_digest, item.first);
-  });
-  cutter_->set_input_files(input_files_);
   for (ResultDrain& results : results_) results.record_commit(checkpoint_, committed);
 }
 

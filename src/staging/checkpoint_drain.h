@@ -81,8 +81,6 @@ class CheckpointDrain {
   std::optional<CheckpointCutter> cutter_;
   std::optional<CheckpointPolicy> policy_;  ///< Only without declared markers.
   std::optional<Snapshot> committed_at_success_;
-  /// The staged-in files that the archive lacked, by path. A successor does not know them.
-  std::map<std::string, FileId> input_files_;
   Condition scanned_;
   Status scan_status_;
   uint64_t round_count_ = 0;

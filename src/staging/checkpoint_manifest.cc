@@ -118,8 +118,9 @@ void Manifest::record_input(uint64_t digest, const std::set<std::string>& unclos
   input_digest = digest;
   if (digest == 0) return;
   for (const std::string& path : unclosed_paths) {
-    if (previous.may_lack_input(digest, path) && !entries.contains(path))
-      omitted_paths.insert(path);
+    const bool may_be_input =
+        previous.input_digest != digest || previous.omitted_paths.contains(path);
+    if (may_be_input && !entries.contains(path)) omitted_paths.insert(path);
   }
 }
 

@@ -72,11 +72,6 @@ struct CommittedResults {
 struct Manifest {
   CommittedResults find_results(const std::string& precopy_directory) const;
 
-  /// Returns false if this commit accounts for `path` of the input with `digest`.
-  bool may_lack_input(uint64_t digest, const std::string& path) const {
-    return input_digest != digest || omitted_paths.contains(path);
-  }
-
   /// Sets `input_digest`, and `omitted_paths` to the `unclosed_paths` that `entries` lacks,
   /// unless the commit `previous` has accounted for the input with such a path.
   void record_input(uint64_t digest, const std::set<std::string>& unclosed_paths,

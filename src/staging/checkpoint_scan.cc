@@ -115,8 +115,8 @@ class Scanner {
 
   void record_closed_size(const std::string& path, const Attributes& attributes) {
     if (attributes.has_closed_prefix()) scan_.appended_paths.insert(path);
-    if (attributes.closed_size == kUnknownClosedSize)
-      (is_abandoned(attributes) ? scan_.reopened_paths : scan_.modified_paths).insert(path);
+    if (attributes.closed_size == kUnknownClosedSize && is_abandoned(attributes))
+      scan_.reopened_paths.insert(path);
   }
 
   Task<Status> add_entry(const std::string& parent_path, FileId directory,
@@ -218,23 +218,8 @@ Snapshot CheckpointScan::make_snapshot(const Snapshot& committed,
   return snapshot;
 }
 
-Snapshot CheckpointScan::select_reopened_files(const Snapshot& committed) const {
-  Snapshot files;
-  for (const auto& [path, entry] : unsynced) {
-    if (!committed.contains(path) &&
-        (reopened_paths.contains(path) || modified_paths.contains(path)))
-      files.emplace(path, entry);
-  }
-  if (files.empty()) return files;
-  std::set<FileId> committed_files;
-  for (const auto& [path, entry] : committed) committed_files.insert(entry.contents.file);
-  std::erase_if(
-      files, [&](const auto& item) { return committed_files.contains(item.second.contents.file); });
-  return files;
-}
-
 Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const {
-  Snapshot files = select_reopened_files(committed);
+  Snapshot files;
   std::multimap<FileId, const Snapshot::value_type*> uncommitted_paths;
   for (const Snapshot::value_type& item : unsynced) {
     const auto& [path, entry] = item;
@@ -243,6 +228,11 @@ Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const 
         files.insert(item);
     } else if (appended_paths.contains(path)) {
       files.insert(item);
+    } else if (reopened_paths.contains(path)) {
+      const auto is_same_file = [&](const Snapshot::value_type& old) {
+        return old.second.contents.file == item.second.contents.file;
+      };
+      if (std::ranges::none_of(committed, is_same_file)) files.insert(item);
     } else if (!abandoned_paths.contains(path)) {
       uncommitted_paths.emplace(entry.contents.file, &item);
     }

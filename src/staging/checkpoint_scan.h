@@ -19,7 +19,6 @@ struct CheckpointScan {
   std::set<std::string> resumed_paths;      ///< Those of these that a live node is writing.
   std::set<std::string> appended_paths;     ///< The unsynced files with appends to closed contents.
   std::set<std::string> reopened_paths;     ///< The other abandoned files that had closed contents.
-  std::set<std::string> modified_paths;     ///< As these, if no writer has died.
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
   std::set<std::string> interrupted_paths;  ///< The synced ones with any `WriteInterruption`.
   std::set<std::string> unwritten_paths;    ///< The synced ones whose writer has not written yet.
@@ -42,12 +41,9 @@ struct CheckpointScan {
   Snapshot make_snapshot(const Snapshot& committed, const Snapshot& open_files = {}) const;
 
   /// Returns the `unsynced` files that have only grown since `committed`, as far as their sizes
-  /// show. Under a path that it lacks, those are renamed files, the `appended_paths`, and those of
-  /// `select_reopened_files`.
+  /// show. Under a path that it lacks, those are renamed files, the `appended_paths`, and the
+  /// `reopened_paths` of which it has no version.
   Snapshot select_extended_files(const Snapshot& committed) const;
-
-  /// Returns the `reopened_paths` and `modified_paths` of which `committed` has no version.
-  Snapshot select_reopened_files(const Snapshot& committed) const;
 
   /// Scans or cuts, the policy, two manifests and the writer each have a copy of an entry.
   uint64_t estimate_memory_bytes() const { return (synced.size() + unsynced.size()) * 2 * kKiB; }

@@ -1,12 +1,10 @@
 """A stage-in of a directory that encloses a checkpoint's does not change what a commit has."""
 
 import subprocess
-import sys
 
 import pytest
 
-from support.precopies import kill_job, write_contents
-from support.system import wait_until
+from support.precopies import write_contents
 
 
 @pytest.fixture
@@ -176,32 +174,6 @@ def test_restart_fails_for_a_type_conflict_outside_the_checkpoint(run_attempt, t
                     until test -e {tmp_path}/saved/DONE; do sleep 0.05; done; exit 1""",
                 *options, exit_code=123)
     assert run_attempt("echo started", *options, exit_code=122) == []
-
-
-def test_inferred_commit_lacks_only_the_overwritten_input_that_a_restart_gets(store, tmp_path):
-    write_contents(tmp_path / "input/state", {"kept": b"input", "old": b"input"})
-    options = ["--stage-in", tmp_path / "input", "/work", "--checkpoint", "/work/state",
-               tmp_path / "saved", "--", sys.executable, "-c"]
-    prelude = """
-import os, time
-from pathlib import Path
-os.chdir(os.environ["MAYFLY_ROOT"] + "/work/state")
-"""
-    job = store.spawn_cli("run", *store.get_options(2), *options, prelude + """
-os.rename("old", "renamed")
-Path("created").write_text("fresh")
-for name in "kept", "renamed", "created":
-    os.pwrite(os.open(name, os.O_WRONLY), b"+", 1)
-for generation in range(1000):
-    time.sleep(0.5)
-    Path("model").write_text(str(generation) * 1000)
-    Path("DONE").write_text(str(generation))""")
-    wait_until((tmp_path / "saved/DONE").exists, 60)
-    kill_job(store, job)
-    output = store.run_job(2, *options, prelude + """
-print(*(path.read_text() for path in map(Path, ["kept", "old", "renamed", "created"])
-        if path.exists()))""").stdout
-    assert output.split() == ["input", "i+put", "f+esh"]
 
 
 def test_in_place_job_with_initially_empty_input_resumes_from_its_commit(run_attempt, tmp_path):

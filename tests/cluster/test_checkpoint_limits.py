@@ -148,16 +148,41 @@ os.rename("results/out.tmp", "results/out")"""), 0)
 def test_restart_publishes_the_closed_version_of_an_appended_result(store, spawn_job, run_job,
                                                                     tmp_path):
     job = spawn_job("""
-Path("results/table").write_text("closed")
-descriptor = os.open("results/table", os.O_WRONLY | os.O_APPEND)
+Path("table").write_text("closed")
+descriptor = os.open("table", os.O_WRONLY | os.O_APPEND)
 os.write(descriptor, b" appended")
 os.close(os.dup(descriptor))
+os.rename("table", "results/table")
 Path("state/DONE").write_text("1")
 time.sleep(300)""", "--checkpoint-marker", "DONE")
     wait_for_marker(tmp_path, "1")
     kill_job(store, job)
     run_job("")
     assert (tmp_path / "results/table").exists()
+
+
+@expect_failure("after a final stage-out, a file that was open only gets a warning")
+def test_resumed_job_fails_for_a_reopened_result_of_a_terminated_job(spawn_job, tmp_path):
+    job = spawn_job("""
+os.execlp("bash", "bash", "-ec", "echo closed > table; exec 3>> table; echo row >&3; "
+          "mv table results; printf 1 > state/DONE; sleep 300; exit")""",
+                    "--checkpoint-marker", "DONE")
+    wait_for_marker(tmp_path, "1")
+    job.terminate()
+    job.communicate(timeout=120)
+    job = spawn_job("")
+    job.communicate(timeout=120)
+    assert (tmp_path / "results/table").exists() or job.returncode == 123
+
+
+@expect_failure("only a later mtime shows that a withheld result was written again")
+def test_resumed_job_may_write_a_withheld_result_with_an_old_mtime(store, spawn_job, tmp_path):
+    job = spawn_job(INHERITING_CHILD, "--checkpoint-marker", "DONE")
+    wait_for_marker(tmp_path, "1")
+    kill_job(store, job)
+    wait_for_exit(spawn_job("""
+Path("results/volume").write_text("again")
+os.utime("results/volume", (1, 1))"""), 0)
 
 
 def test_restart_does_not_publish_a_result_that_a_child_will_write(store, spawn_job, run_job,

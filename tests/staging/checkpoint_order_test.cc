@@ -145,39 +145,15 @@ TEST(InferredCommitTest, ClosedFileOfAKilledWriterIsNotLeftOut) {
   }
 }
 
-TEST(InferredCommitTest, ClosedFileThatIsBeingWrittenIsNotLeftOut) {
-  for (const uint64_t offset : {1, 6}) {
-    MarkerCluster cluster({.marker = ""});
-    cluster.save_file("history", "closed");
-    const FileHandle handle = cluster.reopen_file("history");
-    cluster.run_call(write_text_at(cluster.get_survivor(), handle, offset, "+"));
-    cluster.open_file("new", "unclosed");
-    cluster.get_simulation().run_for(2s);
-    Contents expected{{"history", offset == 1 ? "c+osed" : "closed+"}};
-    for (const char* generation : {"1", "2"}) {
-      for (const char* name : {"model", "DONE"})
-        cluster.save_file(name, expected[name] = generation);
-      EXPECT_EQ(cluster.get_checkpoint_after(1min), expected);
-    }
-    cluster.run_call(write_text_at(cluster.get_survivor(), handle, 0, "C"));
-    cluster.run_call(cluster.get_survivor().close_file(handle));
-    for (const char* name : {"model", "DONE"}) cluster.save_file(name, expected[name] = "3");
-    expected["history"][0] = 'C';
-    EXPECT_EQ(cluster.get_checkpoint_after(1min), expected);
-  }
-}
-
-TEST(InferredCommitTest, CutOfABusyDirectoryHasAClosedFileThatIsBeingOverwritten) {
+TEST(ExpectedFailureTest, InferredCommitHasAClosedFileThatIsBeingExtended) {
   MarkerCluster cluster({.marker = ""});
-  cluster.save_file("index", "closed");
-  cluster.run_call(write_text_at(cluster.get_survivor(), cluster.reopen_file("index"), 1, "+"));
-  for (int index = 0; index < 60; ++index) {
-    cluster.save_file(fmt::format("part{}", index), "1");
-    cluster.get_simulation().run_for(200ms);
-  }
-  Contents checkpoint = cluster.get_checkpoint_after(0s);
-  EXPECT_EQ(checkpoint["part0"], "1");
-  EXPECT_EQ(checkpoint["index"], "c+osed");
+  cluster.save_file("history", "closed");
+  cluster.run_call(write_text_at(cluster.get_survivor(), cluster.reopen_file("history"), 6, "+"));
+  cluster.get_simulation().run_for(2s);
+  for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
+  const bool is_missing =
+      cluster.get_checkpoint_after(1min) == Contents{{"DONE", "1"}, {"model", "1"}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_missing), "is_missing");
 }
 
 TEST(ExpectedFailureTest, OpenFileThatHasReplacedACommittedOneBlocksNoInferredCommit) {

@@ -454,7 +454,7 @@ TEST_F(CheckpointTest, LogThatIsNeverSyncedDoesNotBlockCommits) {
   ASSERT_TRUE(write_file("/state/rank0", "new0"));
   get_simulation().run_for(50s);
   EXPECT_EQ(get_saved_files().at("rank0"), "new0");
-  EXPECT_THAT(get_saved_files(), testing::Contains(testing::Pair("log", "ab")));
+  EXPECT_THAT(get_saved_files(), testing::Not(testing::Contains(testing::Pair("log", "ab"))));
 }
 
 TEST(InferredCommitTest, OverwrittenOpenFileThatHasGrownIsNoLog) {
