@@ -11,7 +11,7 @@ State: open
   writer has changed one of its bytes since the page was read. Open: two concurrent writebacks can each compare
   before the other's write. That needs a conditional write at the chunk's primary, which was not tried.
 - **Test:** `tests/cluster/test_shared_memory.py`; its conflicts were seen to go unnoticed without the fix. The case
-  `concurrent` is an expected failure.
+  `concurrent` of `test_one_of_two_conflicting_increments_fails` is an expected failure.
 - **Cost:** two nodes that store equal bytes get the error too.
 - **Failed attempts:** a lock across nodes around each such writeback detected concurrent ones too, and was removed.
   A tester paused its holder for 15 s: in 4 of 4 runs the lock was revoked, and an `msync` of disjoint bytes failed.
