@@ -8,6 +8,7 @@ import mmap
 import os
 import resource
 import select
+import threading
 import time
 
 import pytest
@@ -214,6 +215,39 @@ def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster, is_
             if not is_dirty and KERNEL_VERSION >= (6, 5):
                 wait_until(lambda: writer.call(count_resident_pages, mmap.PAGESIZE) == 0, 20)
             page_count = writer.call(count_resident_pages, mmap.PAGESIZE)
+        finally:
+            cluster.network.heal_partitions()
+    assert page_count == 0
+
+
+def revalidate_in_background():
+    def repeat_stat():
+        while True:
+            os.stat("file")
+
+    threading.Thread(target=repeat_stat, daemon=True).start()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the drop waits for a revalidation that waits for the network")
+def test_busy_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster):
+    with require_success():
+        cluster = start_cluster(node_count=3)
+    path = cluster.nodes[0].mount / "file"
+    path.write_bytes(b"o" * 4 * MIB)
+    with Client(cluster.nodes[2].mount) as reader, require_success():
+        reader.call(read_mapping)
+        reader.call(revalidate_in_background)
+        cluster.disconnected_ranks.add(2)
+        timer = threading.Timer(0.5, cluster.network.isolate_nodes, [[2]])
+        try:
+            with open_descriptor(path, os.O_WRONLY) as descriptor:
+                timer.start()
+                while timer.is_alive():
+                    os.pwrite(descriptor, b"x", 0)
+                os.pwrite(descriptor, b"new", MIB)
+            time.sleep(1)  # Exceeds the 250 ms for which a clean writable mapping stays cached.
+            page_count = reader.call(count_resident_pages, MIB)
         finally:
             cluster.network.heal_partitions()
     assert page_count == 0
