@@ -121,6 +121,20 @@ def test_restart_without_a_manifest_refuses_removed_input(run_attempt, tmp_path,
     assert run_attempt(LIST_ENTRIES, *options) == ["DONE", "queue", "queue/kept", *added]
 
 
+def test_report_of_a_reverted_in_place_job_verifies(store, run_attempt, tmp_path, request):
+    write_contents(tmp_path / "input/state", {"step1": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input", "--report", tmp_path / "report"]
+    run_attempt(f"""echo 2 > step2; echo 2 > DONE
+                    until test -e {tmp_path}/saved/DONE; do sleep 0.05; done; exit 1""",
+                *options, exit_code=1)
+    for path in "saved/.mayfly-checkpoint/manifest.jsonl", "saved/step2", "input/state/step2":
+        (tmp_path / path).unlink()
+    assert run_attempt(LIST_ENTRIES, *options) == ["DONE", "step1"]
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="the report keeps the line of the removed file"))
+    store.run_cli("verify", tmp_path / "report")
+
+
 def test_removed_input_stays_away_after_a_commit_without_a_listing(run_attempt, tmp_path, request):
     write_contents(tmp_path / "input/state", {"removed": b"1"})
     run_attempt("rm removed; echo 1 > DONE")

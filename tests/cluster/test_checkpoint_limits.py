@@ -144,6 +144,28 @@ Path("results/out.tmp").write_text("whole")
 os.rename("results/out.tmp", "results/out")"""), 0)
 
 
+def test_resumed_job_ignores_a_removed_file_of_a_killed_worker(store, spawn_job, tmp_path, request):
+    job = spawn_job("""
+if os.fork() == 0:
+    descriptor = os.open("results/out.tmp", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"half")
+    os.fsync(descriptor)
+    os.kill(os.getpid(), 9)
+os.wait()
+Path("state/DONE").write_text("1")
+wait_for_commit("DONE", "1")
+os.unlink("results/out.tmp")
+(archive / "removed").touch()
+time.sleep(300)""", "--checkpoint-marker", "DONE")
+    wait_until((tmp_path / "removed").exists, 90)
+    kill_job(store, job)
+    job = spawn_job('Path("results/out").write_text("whole")')
+    _, errors = job.communicate(timeout=120)
+    assert (tmp_path / "results/out").read_text() == "whole"
+    request.applymarker(expect_failure("a dead writer's precopy counts as a withheld result"))
+    assert job.returncode == 0, errors
+
+
 @expect_failure("the close of a duplicate descriptor discards the size of the closed contents")
 def test_restart_publishes_the_closed_version_of_an_appended_result(store, spawn_job, run_job,
                                                                     tmp_path):
