@@ -661,6 +661,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Third review of changed tests](changed-tests-third-review.md)
 - [Fourth review of changed tests](changed-tests-fourth-review.md)
 - [Fifth review of changed tests](changed-tests-fifth-review.md)
+- [Sixth review of changed tests](changed-tests-sixth-review.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
 - [Checkpoints: which state, and how to commit it](checkpoints.md)

@@ -62,3 +62,6 @@ machine; verdicts that name no run come from reading.
 | Each open bug is a known issue in the README | Yes. One case of [a bug](bugs/mount-pinned-pages-dropped.md) was missing, and was added |
 | Each names an expected failure that exists | Three named only a file; they now name the tests. [One](bugs/mount-dead-daemon-leaves-reader-blocked.md) [and another](bugs/mount-size-update-undoes-extension.md) say why they have none |
 | Each known issue has an open bug | Yes |
+
+Another model checked the reviewer's own three changes in `5539de8`. They add a wait, lengthen a deadline that the test does not
+judge, and allow an order that the test does not judge. No assertion changed.

@@ -12,6 +12,7 @@
 #include <sstream>
 #include <thread>
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "base/units.h"
@@ -100,6 +101,7 @@ std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count) 
   std::istringstream fields(read_system_call_line(thread, max_attempt_count));
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
+  fields >> call.stack_pointer;
   return fields ? std::optional(call) : std::nullopt;
 }
 
@@ -172,22 +174,29 @@ bool is_descriptor_of(pid_t thread, int descriptor, FileId file) {
 
 std::optional<RenameCall> find_rename_call(pid_t thread) {
   const std::optional<SystemCall> call = find_system_call(thread, kSynchronousAttemptCount);
-  if (!call) return std::nullopt;
+  // A worker of io_uring has no stack, and shows the call of the thread that has created it.
+  constexpr std::array kI386RenameNumbers = {38L, 302L, 353L};
+  if (!call || call->stack_pointer == 0 || std::ranges::count(kI386RenameNumbers, call->number) > 0)
+    return std::nullopt;
   if (!is_one_of(call->number, {SYS_rename, SYS_renameat, SYS_renameat2})) return RenameCall();
+  std::vector<std::string> directories;
   const auto read_last_component = [&](size_t argument_index) {
     std::array<char, PATH_MAX + 1> text = {};
     const AddressRange address = {call->arguments.at(argument_index), PATH_MAX};
     read_thread_memory(thread, {&address, 1}, std::as_writable_bytes(std::span(text)));
-    std::string_view path = text.data();
-    while (path.ends_with('/')) path.remove_suffix(1);
-    return std::string(path.substr(path.rfind('/') + 1));
+    std::vector<std::string> names = absl::StrSplit(text.data(), '/', absl::SkipEmpty());
+    if (names.empty()) return std::string();
+    directories.insert(directories.end(), names.begin(), names.end() - 1);
+    return names.back();
   };
   const bool has_directories = call->number != SYS_rename;
-  return RenameCall{
+  RenameCall rename = {
       .is_rename = true,
       .is_exclusive = call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0,
       .source_name = read_last_component(has_directories ? 1 : 0),
       .target_name = read_last_component(has_directories ? 3 : 1)};
+  if (std::ranges::count(directories, rename.target_name) > 0) rename.target_name.clear();
+  return rename;
 }
 
 }  // namespace mayfly

@@ -18,8 +18,12 @@ namespace mayfly {
 struct SystemCall {
   long number = 0;
   std::array<uint64_t, 6> arguments = {};
+  uint64_t stack_pointer = 0;
 
-  bool operator==(const SystemCall&) const = default;
+  /// A repetition of the call may come from another frame.
+  bool operator==(const SystemCall& other) const {
+    return number == other.number && arguments == other.arguments;
+  }
 };
 
 /// Has the layout of `iovec`, for addresses in another process.
@@ -76,7 +80,8 @@ bool is_descriptor_of(pid_t thread, int descriptor, FileId file);
 struct RenameCall {
   bool is_rename = false;
   bool is_exclusive = false;  ///< It has RENAME_NOREPLACE.
-  /// The last components of the two paths. Empty if they cannot be read.
+  /// The last components of the two paths. Empty if they cannot be read. `target_name` is also
+  /// empty if a directory of either path has that name.
   std::string source_name;
   std::string target_name;
 };

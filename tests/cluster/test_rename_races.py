@@ -10,10 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from support.posix import MIB, open_descriptor, run_in_parallel
+from support.posix import MIB, open_descriptor, run_in_parallel, run_io_uring_operation
 from support.renames import TASK_COUNT, claim_tasks, create_tasks
 
 pytest_plugins = ["posix_fixtures"]
+
+AT_FDCWD = -100
 
 
 @pytest.mark.sanitizer
@@ -38,13 +40,35 @@ def test_one_of_concurrent_renames_to_an_outdated_name_succeeds(directories, is_
     assert claim_tasks(directories, "/") == list(range(TASK_COUNT))
 
 
-def test_losers_of_an_exclusive_rename_get_enoent(directories):
-    def rename_exclusively(source, target):
-        at_fdcwd, rename_noreplace = -100, 1
-        if libc.renameat2(at_fdcwd, source.encode(), at_fdcwd, target.encode(), rename_noreplace):
-            raise OSError(ctypes.get_errno(), "renameat2")
+def rename_exclusively(source, target):
+    libc, rename_noreplace = ctypes.CDLL(None, use_errno=True), 1
+    if libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), rename_noreplace):
+        raise OSError(ctypes.get_errno(), "renameat2")
 
-    libc = ctypes.CDLL(None, use_errno=True)
+
+def test_exclusive_rename_below_a_directory_with_the_new_name(directories, monkeypatch):
+    (directories[1] / "old/old").mkdir(parents=True)
+    monkeypatch.chdir(directories[0])
+    with pytest.raises(FileExistsError):
+        os.mkdir("old")
+    (directories[1] / "old").rename(directories[1] / "new")
+    rename_exclusively("new/old", "new/new")
+    assert os.listdir("new") == ["new"]
+
+
+def test_one_of_concurrent_io_uring_renames_succeeds(directories):
+    def rename_with_io_uring(*paths):
+        rename_opcode, buffers = 35, [ctypes.create_string_buffer(path.encode()) for path in paths]
+        source, target = map(ctypes.addressof, buffers)
+        if result := run_io_uring_operation(rename_opcode, AT_FDCWD, target, source,
+                                            AT_FDCWD % 2**32):
+            raise OSError(-result, "IORING_OP_RENAMEAT")
+
+    create_tasks(directories[0], "-", Path.touch)
+    assert claim_tasks(directories, "-", rename_with_io_uring) == list(range(TASK_COUNT))
+
+
+def test_losers_of_an_exclusive_rename_get_enoent(directories):
     create_tasks(directories[0], "-", Path.touch)
     assert claim_tasks(directories, "-", rename_exclusively) == list(range(TASK_COUNT))
 
