@@ -46,7 +46,6 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - A test's `umount --lazy` stayed in state D in `fuse_kill_sb_anon` on Linux 7.3, after a cut-off node with a dirty mapping had
   been killed. No daemon was left.
 - One `msync` gave `EIO` without a fault, with two writers and two mappers that rarely synced.
-- A node that is evicted repeatedly stalls for about 16 s after it resumes, which is the limit of its rejoin backoff.
 - h5py reported a truncated file when writers contended under `--write-behind`; no control was run.
 - A job that was begun by release 0.1.0 and is resumed with another `--report` path does not report the earlier results.
 - A withheld result that the user moves into place does not enter the report.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "metadata/eviction_log.h"
 #include "metadata/lock_messages.h"
@@ -39,6 +41,22 @@ struct LockFileScenario {
   const FileHandle data_handle = sibling.open_file(data_file.id, kWritable).get();
   const FileHandle remote_handle = cluster.observer.open_file(lock_file.id).get();
 };
+
+TEST(ExpectedFailureTest, RepeatedShortPausesRevokeNoLock) {
+  LockFileScenario scenario;
+  TestCluster& cluster = scenario.cluster;
+  scenario.holder.set_lock(scenario.handle, kExclusiveFlock).get();
+  for (int count = 0; count < 5; ++count) {
+    cluster.pause_and_evict(kClient);
+    cluster.rejoin_node(kClient);
+    ASSERT_EQ(scenario.try_remote_lock(), EAGAIN);
+  }
+  cluster.pause_and_evict(kClient);
+  cluster.resume_node(kClient);
+  cluster.run_for(kGracePeriod + 1s);
+  const int lock_code = scenario.try_remote_lock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lock_code, EAGAIN), "lock_code");
+}
 
 /// A shared lock is delegated, and an exclusive one is stored.
 class LockRevocationTest : public testing::TestWithParam<LockType>, protected LockFileScenario {
