@@ -1,13 +1,14 @@
-# After a commit without a listing of its input, a changed input brings back removed files
+# After a commit without a listing of its input, a stage-in brings back removed files
 
 State: open
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A build without [the listing](checkpoint-changed-input-restores-removed-files.md) has made the commit, or
   the listing did not fit into the archive. After any change of the input's paths, a restart stages in the files that
-  the job had removed.
-- **Cause:** The digest alone cannot tell a removed input from an added one.
+  the job had removed. After a commit of version 0.1.0, it does so even if the paths are unchanged.
+- **Cause:** The digest alone cannot tell a removed input from an added one. A manifest of 0.1.0 has no `input_digest`,
+  so nothing is left out.
 - **Fix:** None. An error would keep an earlier release's checkpoint from being restored.
 - **Test:** `tests/cluster/test_checkpoint_inputs.py::test_removed_input_stays_away_after_a_commit_without_a_listing`,
-  an expected failure.
+  an expected failure. No test has a commit of 0.1.0 with an enclosing stage-in.
 - **Cost:** None.
