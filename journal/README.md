@@ -7,9 +7,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Checkpoint
 
-- [Removed input returns after a checkpoint's manifest has been deleted](bugs/checkpoint-deleted-manifest-restores-removed-input.md)
+- [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
+- [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
 - [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
-- [An in-place job that has replaced an input file by a directory cannot restart](bugs/checkpoint-in-place-type-change-blocks-restart.md)
 - [Without a marker, a commit lacks a closed file that is open again](bugs/checkpoint-inferred-commit-omits-reopened-file.md)
 - [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
@@ -17,10 +17,16 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
 - [Without a marker, an open file that has replaced a committed one prevents commits](bugs/checkpoint-open-replacement-blocks-inferred-commits.md)
+- [After a termination signal, a resumed job succeeds without a closed result that was open again](bugs/checkpoint-preemption-hides-withheld-result.md)
 - [A commit has a removed file beside later appends](bugs/checkpoint-removed-file-stays-beside-later-appends.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
+- [A job that is requeued after it has emptied its checkpoint ends with an empty report](bugs/checkpoint-requeue-after-the-end-empties-report.md)
 - [A restart restores a removed generation, which can fill the archive](bugs/checkpoint-restart-restores-removed-generation.md)
+- [After a revert to the previous commit, an in-place job's report does not verify](bugs/checkpoint-reverted-in-place-job-fails-verification.md)
+- [A resumed job fails although it has written a withheld result again, with an older mtime](bugs/checkpoint-rewritten-result-with-old-mtime-fails-job.md)
+- [After a kill of the whole job, a temporary result fails the resumed job](bugs/checkpoint-temporary-result-fails-resumed-job.md)
 - [A marker commits a dead writer's torn appends](bugs/checkpoint-torn-append-is-committed.md)
+- [After a commit without a listing of its input, a stage-in brings back removed files](bugs/checkpoint-unlisted-input-restores-removed-files.md)
 
 ### Client
 
@@ -29,33 +35,43 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
 - [A subprocess that is killed and reaped at once can make its parent's complete mapped file partial](bugs/client-reaped-subprocess-of-mapper.md)
+- [A complete file is partial if its node dies within a round trip of its close](bugs/client-unmapped-file-is-partial.md)
 
 ### Core
 
+- [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
 - [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
 - [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
+- [A shard with over 4,096 corrupt blocks keeps one copy while its other holder is silent](bugs/core-many-corrupt-blocks-delay-reprotection.md)
 - [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
 - [In a full store, a crash during the eviction of the other holder leaves the shard unavailable](bugs/core-merge-without-space.md)
 - [Under Yama, `F_OFD_SETLKW` can still fail with `EDEADLK`](bugs/core-ofd-lock-false-deadlock-under-yama.md)
 - [Unlinked files of a silently dead node keep their space](bugs/core-orphans-of-a-silent-node.md)
 - [A read of a hole can time out behind consecutive slow writes](bugs/core-read-waits-for-consecutive-writes.md)
 - [A store of two members stays read-only after a partition during which another host tried to take the cut-off rank](bugs/core-refused-replacement-keeps-store-read-only.md)
+- [After a third node rejoins a full store, new writes can exceed what two nodes hold](bugs/core-rejoin-admits-unprotectable-data.md)
+- [The delay of a repeatedly evicted node's rejoin can outlast the grace period of its locks](bugs/core-rejoin-backoff-revokes-lock.md)
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
-- [In a full store an append of at most 1020 KiB can be split around another node's append, without an error](bugs/core-short-append-tears-record.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
-- [A rename that has given `EIO` can take effect later, and replace a newer file](bugs/core-timed-out-rename-replaces-later-file.md)
 
 ### Mount
 
 - [In the direct mode, an AIO or `io_uring` read ends at the size that its node last saw](bugs/mount-asynchronous-read-ends-at-old-size.md)
+- [A cut-off node's writable mapping stays stale if a revalidation of the file was in flight](bugs/mount-busy-isolated-mapping-stays-stale.md)
 - [Before Linux 6.6, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
+- [`open` with `O_CREAT` gives `ENOENT` while a symlink or FIFO comes and goes at its name](bugs/mount-create-gives-enoent-beside-symlink.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
+- [Under Yama, `O_PATH` and inotify can get a placeholder after a failed call on the file's old name](bugs/mount-hidden-call-gets-placeholder.md)
+- [`link` from outside the daemon's PID namespace gives `ESTALE` while its source is being replaced](bugs/mount-hidden-link-gives-estale.md)
+- [Lookups from outside the daemon's PID namespace can keep a removed file's space for 10 s](bugs/mount-hidden-lookup-keeps-space.md)
+- [On a cut-off node, a hidden `msync` or `close` of a dirty mapping gives `EIO` 35 s late](bugs/mount-hidden-msync-fails-late.md)
+- [The same `rename` can succeed on several nodes for processes outside the daemons' PID namespaces](bugs/mount-hidden-renames-have-two-winners.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
 - [Before Linux 6.16, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
@@ -74,8 +90,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Operation
 
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
+- [With `--min-nodes`, rebooted nodes form a second store if the running marker is erased too](bugs/operation-erased-marker-allows-second-store.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
+- [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
+- [Open MPI's session directory can remain in `/tmp`](bugs/operation-open-mpi-session-remains.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
 - [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
 
@@ -85,7 +104,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Staging
 
-- [A node on which only data writes or `fsync` hang stops a stage-out or a commit](bugs/staging-hung-fsync-is-awaited.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
 - [Stage-out changes the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
@@ -115,11 +133,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A commit lacks a closed file that a dead writer has extended without `O_APPEND`](bugs/checkpoint-dead-writer-drops-extended-file.md)
 - [A restart lacks a staged-in checkpoint file that was renamed before its writer died](bugs/checkpoint-dead-writer-drops-renamed-input.md)
 - [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
+- [Removed input returned after a checkpoint's manifest had been deleted](bugs/checkpoint-deleted-manifest-restores-removed-input.md)
 - [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
 - [A job whose committed files had been deleted got none of its input there](bugs/checkpoint-emptied-directory-withholds-input.md)
 - [A generation was not committed if a scan met its empty marker before the close](bugs/checkpoint-empty-marker-is-ordered-too-early.md)
 - [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
 - [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
+- [The example kept the checkpoints of finished slabs after a restart](bugs/checkpoint-example-keeps-stale-checkpoints.md)
 - [A resumed job's `O_EXCL` create destroys an earlier result](bugs/checkpoint-exclusive-create-destroys-result.md)
 - [A failed final commit loses the deleted results of the commit before it](bugs/checkpoint-failed-final-commit-loses-results.md)
 - [A failed job discards a committed result that it has moved out of the stage-out path](bugs/checkpoint-failed-job-discards-moved-result.md)
@@ -137,6 +157,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A writable descriptor that is never written blocks all commits](bugs/checkpoint-idle-descriptor-blocks-commits.md)
 - [An in-place job never got an added input after an attempt without a commit](bugs/checkpoint-in-place-job-loses-added-input.md)
 - [An in-place job without initial files in its checkpoint resumed with uncommitted ones](bugs/checkpoint-in-place-job-without-input-gets-uncommitted-files.md)
+- [An in-place job that had replaced an input file by a directory could not restart](bugs/checkpoint-in-place-type-change-blocks-restart.md)
 - [A restart publishes a rewritten index without a result whose precopy has failed](bugs/checkpoint-index-precedes-failing-result.md)
 - [A restart publishes a rewritten index without the result that it names](bugs/checkpoint-index-precedes-its-result.md)
 - [Without a declared marker, a commit lacks a renamed or reopened file that is being extended](bugs/checkpoint-inferred-commit-drops-extended-file.md)
@@ -154,12 +175,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
 - [Renaming a backup directory commits a half-written generation](bugs/checkpoint-moved-backup-completes-generation.md)
+- [A killed restart of a moved checkpoint could not be repeated](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md)
 - [A restart lacks an empty result directory that was renamed after the commit](bugs/checkpoint-moved-empty-result-directory-is-lost.md)
 - [The commit of a renamed open file made its restore fail](bugs/checkpoint-moved-file-link-fails-import.md)
 - [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
 - [The report of an older attempt overrode the newer result list](bugs/checkpoint-older-report-overrides-result-list.md)
 - [A restart brought back a removed input whose name a new open file had](bugs/checkpoint-omitted-path-restores-removed-input.md)
+- [The warning about an open file in a withheld directory outlasted the rewritten result](bugs/checkpoint-open-file-in-withheld-directory-keeps-warning.md)
 - [A commit lacks a result that an open file replaces after the marker](bugs/checkpoint-open-file-replaces-unsaved-result.md)
 - [A marker that stays open delays its own writer by several seconds](bugs/checkpoint-open-marker-delays-its-writer.md)
 - [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
@@ -167,6 +190,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A marker is committed with half of a paused node's part that has no siblings](bugs/checkpoint-paused-writer-counts-as-dead.md)
 - [A marker is committed without the open part of a paused node](bugs/checkpoint-paused-writer-part-is-left-out.md)
 - [The previous commit takes the space that results need](bugs/checkpoint-previous-commit-displaces-results.md)
+- [A read-only result directory made every restart and recovery fail](bugs/checkpoint-read-only-directory-blocks-restart.md)
 - [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
 - [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
 - [A restart sets committed results aside if their directory was removed and created again](bugs/checkpoint-recreated-directory-hides-results.md)
@@ -218,6 +242,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A file that its owner cannot read blocked every restart](bugs/checkpoint-unreadable-file-blocks-restart.md)
 - [A directory with mode 0300 among the archive's results blocks all commits](bugs/checkpoint-unreadable-result-directory-blocks-commits.md)
 - [A new marker that a failure closes unwritten commits half a generation](bugs/checkpoint-unwritten-marker-commits-half-generation.md)
+- [A resumed job succeeded although a restart had withheld a closed result](bugs/checkpoint-withheld-result-counts-as-success.md)
 - [A new file that is open at the marker is committed half written if its writer dies after the marker](bugs/checkpoint-writer-dies-after-marker.md)
 
 ### Client
@@ -255,6 +280,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A job script did not see a file system that it had mounted inside the store](bugs/client-later-submount-ignored.md)
 - [io_uring reads failed if liburing arrived with a plug-in](bugs/client-liburing-loaded-later.md)
 - [An appending `writev` of many buffers was torn whenever the preload library left it to FUSE](bugs/client-long-writev.md)
+- [The death of a mapper whose main thread has exited goes unnoticed](bugs/client-mapper-without-main-thread.md)
 - [After an eviction, `pread` returned bytes that the same process had overwritten](bugs/client-mirror-hides-own-writes.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
@@ -308,6 +334,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
 - [`fallocate` on a retired node gives `ENOSPC` if it samples a node whose disk has filled](bugs/core-fallocate-samples-full-disk.md)
 - [`fallocate` on a retired node gave `ENOSPC` in a store with free space](bugs/core-fallocate-trusts-stale-sample.md)
+- [A fence outlasted its owner's `close` during a second fault](bugs/core-fence-outlasts-close.md)
 - [An append that got `ENOSPC` could still leave zeros before a later one](bugs/core-first-refused-append-leaves-zeros.md)
 - [A follower reads zeros for an append whose node is away for longer than the grace period](bugs/core-follower-reads-zeros-after-grace-period.md)
 - [A follower reads zeros for a part of an evicted node's extending write](bugs/core-follower-reads-zeros-of-extending-write.md)
@@ -315,6 +342,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One disk filled early in a store that was 40% full, and applications got `ENOSPC`](bugs/core-full-disk-enospc.md)
 - [A daemon whose disk filled early exceeded `--memory`](bugs/core-full-disk-exceeds-memory.md)
 - [In a full store, rewriting a file in place gave `ENOSPC`](bugs/core-full-store-overwrite.md)
+- [A full store refused to punch a hole whose range included an earlier one](bugs/core-full-store-refuses-hole.md)
 - [In a full store, a node with many open files could neither read nor delete](bugs/core-full-store-refuses-opens.md)
 - [`F_GETLK` answered wrongly while the last two members were separated](bugs/core-getlk-guesses-on-separated-member.md)
 - [Trimming the heap could outlast the lease](bugs/core-heap-trim-outlasts-lease.md)
@@ -345,14 +373,18 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Read-only opens depended on the replication between the last two members](bugs/core-reader-waits-for-replication.md)
 - [A size that was rebuilt during a sole survival omitted an acknowledged write](bugs/core-rebuilt-size-omits-pending-write.md)
 - [After a hang of all disks, the last two storage members were retired although their disks had recovered](bugs/core-recovered-disks-are-retired-in-turn.md)
+- [Appends that a full store refused took space beyond its capacity](bugs/core-refused-appends-take-space.md)
 - [A node with thousands of open, unlinked files is evicted again at every rejoin](bugs/core-rejoin-with-many-orphans-repeats-eviction.md)
 - [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
+- [A rename to a new name could overwrite an entry that was created during its decision](bugs/core-rename-overwrites-concurrent-create.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
 - [A replaced daemon that returns gets its successor evicted again and again](bugs/core-replaced-daemon-evicts-successor.md)
+- [A restarted daemon can wait forever for the name of its predecessor](bugs/core-restart-reply-after-timeout.md)
 - [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
 - [A retired node serves nothing if the other member dies silently while a third joins](bugs/core-retired-survivor-during-join.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
 - [In a full store an append stored more than its count, so the program's loop duplicated bytes](bugs/core-short-append-stores-beyond-count.md)
+- [In a full store an append of at most 1020 KiB could be split around another node's append, without an error](bugs/core-short-append-tears-record.md)
 - [A file that is opened during a very short sole survival is never recorded as open](bugs/core-short-survival-leaves-reader-unlisted.md)
 - [Four of 95,000 simulator seeds failed](bugs/core-simulator-seeds-undiagnosed.md)
 - [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
@@ -367,6 +399,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
 - [A read that ends on a sole survivor returns zeros for data that was truncated meanwhile](bugs/core-survivor-reads-zeros-of-truncated-file.md)
 - [A sole survivor showed changes that were later reverted](bugs/core-survivor-shows-uncommitted-changes.md)
+- [A rename that had given `EIO` could take effect later, and replace a newer file](bugs/core-timed-out-rename-replaces-later-file.md)
 - [The data of a node with a larger disk could not be re-protected](bugs/core-unequal-nodes-not-reprotected.md)
 - [The pause of an unrelated node stalled reads of a closed file for 8 s](bugs/core-unrelated-pause-stalls-read.md)
 - [A retried `CreateWholeFile` succeeded although a merge had invalidated its data](bugs/core-whole-file-acknowledged-after-loss.md)
@@ -375,6 +408,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Mount
 
+- [A mapped read hung and raised `SIGBUS` beside another node's writes and truncates](bugs/mount-announced-page-stalls-beside-truncate.md)
+- [A mapped store into a growing file zeroed other nodes' acknowledged writes](bugs/mount-announced-page-zeroes-writes.md)
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
 - [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
@@ -384,7 +419,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
 - [After a crash of its node, a refused mapping that is read and removed does not fail the job](bugs/mount-crash-forgets-refused-stores.md)
 - [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
+- [On a cut-off node, the clean pages that followed a dirty one showed old bytes](bugs/mount-dirty-page-keeps-clean-pages.md)
 - [A new `open` on the writer's node reads old bytes after `write`, `fsync` and `close`](bugs/mount-eviction-hides-own-write.md)
+- [The loser of equal renames with `RENAME_NOREPLACE` gets `EEXIST`](bugs/mount-exclusive-rename-loser-gets-eexist.md)
+- [`RENAME_NOREPLACE` gives `ENOENT` if a directory of the path has the new name](bugs/mount-exclusive-rename-misses-source.md)
 - [A write beyond the end turns another node's closed bytes into zeros](bugs/mount-extending-write-zeroes-remote-bytes.md)
 - [`msync` dropped stores into a range that another node had added with a truncate or an `fsync`](bugs/mount-extension-drops-mapped-stores.md)
 - [One failed writeback makes a whole file unreadable, with its closed data](bugs/mount-failed-writeback-makes-file-unreadable.md)
@@ -394,13 +432,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The close of a forked mapper, or of a killed writer after its `fsync`, leaves other nodes' mappings stale](bugs/mount-forked-mapper-updates-no-mount.md)
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
 - [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
+- [A `rename` between hard links changes the paths of their descriptors](bugs/mount-hard-link-rename-moves-descriptors.md)
 - [Outside the daemon's PID namespace, a path that another node replaces can give `ENOENT`](bugs/mount-hidden-open-fails-during-replace.md)
 - [Where `/proc` hides the call, a direct `read` did not revalidate mappings](bugs/mount-hidden-read-leaves-mapping-stale.md)
 - [A reader outside the daemon's PID namespace is not registered](bugs/mount-hidden-reader-is-not-registered.md)
 - [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
+- [The same `rename` through `io_uring`, or of a 32-bit program, succeeds on several nodes](bugs/mount-io-uring-rename-has-two-winners.md)
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
+- [On a cut-off node, `msync` and `close` of a dirty mapping gave `EIO` 35 s late](bugs/mount-isolated-msync-fails-late.md)
 - [A cut-off node's mappings and `sendfile` returned old bytes after another node's `close`](bugs/mount-isolated-node-maps-stale-bytes.md)
 - [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
+- [LMDB on several nodes is not refused, and loses commits](bugs/mount-lmdb-loses-commits.md)
 - [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
 - [A directory was listed as empty after another node had moved it during a local `rename` or `rmdir`](bugs/mount-moved-directory-is-listed-as-empty.md)
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
@@ -409,11 +451,15 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [In the cached mode, a page fault during truncates of two nodes can raise `SIGBUS`](bugs/mount-page-fault-during-resize-raises-sigbus.md)
 - [A partition beyond `--io-timeout` damaged a mapped file whose program made no call](bugs/mount-partition-damages-idle-mapping.md)
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
+- [`rename`, `link` and `mkdir` give `ESTALE` beside renames of the same names](bugs/mount-path-calls-give-estale.md)
 - [After a pause of the daemon, `RWF_APPEND` overwrote another node's appends](bugs/mount-pause-ends-write-inspection.md)
 - [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
+- [The same `rename` of a directory succeeds on several nodes while a process polls the new name](bugs/mount-polled-directory-rename-has-two-winners.md)
 - [A hole that was punched beyond the end erases another node's later write](bugs/mount-punched-hole-zeroes-later-write.md)
+- [A `read` below the old size did not raise the kernel's size](bugs/mount-read-leaves-size-stale.md)
 - [A descriptor with `O_RDONLY | O_TRUNC` reads end of file below another node's write](bugs/mount-read-only-truncating-open.md)
 - [A `read` that overlaps an extension or a truncate returns zeros that nobody wrote](bugs/mount-read-returns-padding.md)
+- [The same `rename` succeeds on several nodes if the loser has a readahead in flight](bugs/mount-readahead-erases-rename-record.md)
 - [A `read` gets the error of another process's writeback, whose `close` then succeeds](bugs/mount-reader-takes-writeback-error.md)
 - [Appends that get `ENOSPC` leave zeros between acknowledged records](bugs/mount-refused-append-leaves-zeros.md)
 - [A write that failed with `ENOSPC` stays readable on its node](bugs/mount-refused-write-stays-cached.md)
@@ -422,6 +468,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The exit of a process with many open files blocks all reads on its node](bugs/mount-release-burst-deadlock.md)
 - [A job succeeds with a result that was copied from a mapping whose writeback had failed](bugs/mount-removal-hides-failed-writeback.md)
 - [The same `rename` succeeds on several nodes](bugs/mount-rename-has-two-winners.md)
+- [A lock that is taken and released by `rename` gets two holders](bugs/mount-rename-lock-has-two-holders.md)
+- [The same `rename` succeeds on several nodes if their kernels have an outdated entry for the new name](bugs/mount-rename-to-outdated-name-has-two-winners.md)
 - [`opendir` and `chmod` gave `ENOENT` for a directory that `rename` keeps replacing](bugs/mount-replaced-directory-is-absent.md)
 - [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
 - [After `truncate`, `SEEK_END` gives the old size](bugs/mount-revalidation-undoes-truncate.md)
@@ -436,6 +484,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [SQLite in WAL mode loses most committed rows when three nodes use short connections](bugs/mount-sqlite-wal-loses-commits.md)
 - [After a pause in a store of two, a new `open` misses the other node's closed write](bugs/mount-stale-pages-after-pause.md)
 - [A mount hangs if writebacks hold all request buffers and `/tmp` can hold no more](bugs/mount-stall-without-tmpfile.md)
+- [A starved process resolves the old name of a renamed directory](bugs/mount-starved-caller-resolves-old-name.md)
 - [`stat` of an intact file fails with `EIO` while another process shortens and reopens it](bugs/mount-stat-gives-eio-during-reopen.md)
 - [A synced store into an outdated page is torn into a value that nobody wrote](bugs/mount-store-tears-outdated-word.md)
 - [Zeros that are stored over another node's append are dropped after a cached write has extended the file](bugs/mount-stored-zeros-are-dropped.md)
@@ -492,10 +541,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A `mayfly run` whose store had ended tore down the next job's store](bugs/operation-old-run-tears-down-next-store.md)
 - [Open descriptors pushed a daemon's resident memory beyond `--memory`](bugs/operation-open-descriptors-exceed-memory.md)
 - [Under Slurm's `OverTimeLimit`, a short archive fault after the soft limit discarded the results](bugs/operation-over-time-limit.md)
+- [With `OMPI_MCA_plm=^rsh`, a cancellation ended the daemons at once](bugs/operation-plm-setting-disables-held-step.md)
 - [Workers that reached `ulimit -u` made all daemons abort](bugs/operation-process-limit-aborts-daemons.md)
 - [One node's reboot, or the death of `srun`, made Slurm kill the daemons of all nodes](bugs/operation-reboot-makes-srun-kill-all-daemons.md)
 - [Workers on a node that had rebooted wrote to its local disk](bugs/operation-rebooted-node-exposes-local-disk.md)
+- [Small files after deleted large ones aborted daemons under an accepted `ulimit -d` or `-v`](bugs/operation-released-pages-exceed-address-limit.md)
 - [After `mayfly down` on another node, COMMAND went on and wrote to the local disk](bugs/operation-remote-down-not-noticed.md)
+- [`mayfly down` left a daemon that had been replaced on another host](bugs/operation-replaced-daemon-outlives-store.md)
 - [A reset control connection was taken for the exit of a daemon](bugs/operation-reset-taken-for-exit.md)
 - [After a restart of the batch host's node, `srun` in a store directory failed on all other nodes](bugs/operation-restart-breaks-srun.md)
 - [With `--min-nodes`, rebooted nodes formed a second, empty store](bugs/operation-restarted-nodes-form-second-store.md)
@@ -538,6 +590,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A listed path of 3,013 bytes of non-ASCII text cannot be read](bugs/s3-long-path-is-unreadable.md)
 - [An acknowledged directory marker is removed by a concurrent PUT or DeleteBucket](bugs/s3-marker-is-removed-as-empty.md)
 - [Opening an object for writing dropped its ETag and metadata, although nothing was written](bugs/s3-open-drops-metadata.md)
+- [A PUT that just preceded the move of its directory got 503, and its file stayed](bugs/s3-put-before-move-gets-error.md)
 - [A PUT gets 500 while its parent's marker is deleted](bugs/s3-put-beside-deletion-gives-500.md)
 - [An acknowledged PUT appears under another key](bugs/s3-put-lands-in-moved-directory.md)
 - [After a PUT has replaced one of two hard links, the other still has link count 2](bugs/s3-put-leaves-stale-link-count.md)
@@ -567,6 +620,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`recover` brings back deleted files that a dead node had saved](bugs/staging-dead-node-keeps-deleted-files.md)
 - [A restart left out an input whose writer had died](bugs/staging-dead-writer-drops-staged-in-file.md)
 - [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
+- [The copy of a committed file within the archive ignored `--archive-bandwidth`](bugs/staging-duplicate-ignores-bandwidth.md)
 - [Results in a directory that has stayed empty are never precopied](bugs/staging-empty-directory-is-never-saved.md)
 - [A new, excluded input file made a restart bring back removed files](bugs/staging-excluded-input-restores-deleted-checkpoint-file.md)
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
@@ -578,6 +632,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job's report lacked the results of an attempt that had ended in a full archive](bugs/staging-full-archive-drops-results-from-report.md)
 - [A retry with a full `$TMPDIR` forgot earlier failures](bugs/staging-full-tmpdir-forgets-failures.md)
 - [With a full `$TMPDIR`, a failed stage-out named no file](bugs/staging-full-tmpdir-hides-failures.md)
+- [A node on which only data writes or `fsync` hang stops a stage-out or a commit](bugs/staging-hung-fsync-is-awaited.md)
 - [The failures of an overlapped stage-in were appended to the report without `fsync`](bugs/staging-import-failures-are-not-synced.md)
 - [Overlapped stage-in brought back data that `fallocate` had erased](bugs/staging-import-refills-punched-hole.md)
 - [A job that staged one directory in and out, with its report in there, never verified](bugs/staging-in-place-report-never-verifies.md)
@@ -593,6 +648,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Non-ASCII names failed in a full or unwritable directory](bugs/staging-name-probe-needs-write-access.md)
 - [An archive that normalizes Unicode merged files](bugs/staging-normalization-collisions.md)
 - [Recovery of an earlier release's journal dropped the warning for a killed writer's file](bugs/staging-old-journal-loses-warning.md)
+- [`recover` brings back deleted files that a dead node had saved, while some result is open again](bugs/staging-open-result-keeps-deleted-files.md)
 - [An archive that ignores case merged files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
 - [A job's outdated precopies filled the quota, and its result was given up](bugs/staging-outdated-precopies-fill-archive.md)
 - [The first user's `.mayfly-partial` kept other users from saving partial files](bugs/staging-partial-directory-of-other-user.md)
@@ -615,6 +671,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job's report omits results that COMMAND staged out and removed](bugs/staging-report-omits-staged-out-and-removed-files.md)
 - [The report or the checksum list replaced a result with the same path](bugs/staging-report-replaces-result.md)
 - [The final stage-out replaced the checkpoint of its own job](bugs/staging-result-replaces-checkpoint.md)
+- [A `fence-*` directory remained in a checkpoint after an eviction](bugs/staging-resumed-writer-leaves-fence.md)
 - [A retry removed the warning that a result's earlier contents were moved](bugs/staging-retry-drops-append-warning.md)
 - [`--retry` with a filter dropped the failed lines of what it skipped](bugs/staging-retry-drops-filtered-failures.md)
 - [`--retry` of an interrupted `--files-from` copied the whole tree](bugs/staging-retry-ignores-file-list.md)
@@ -637,8 +694,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Tests
 
+- [Concurrent cluster tests fill the disk](bugs/tests-fill-the-disk.md)
 - [Tests that fork fail on one worker of a run, now and then](bugs/tests-forked-children-exit-with-1.md)
 - [A test's guest hangs at boot, now and then](bugs/tests-guest-hangs-at-boot.md)
+- [A guest's boot stalls under QEMU 10 too](bugs/tests-guest-stalls-with-qemu-10.md)
 - [A fixture started daemons under the preload library, which failed with ThreadSanitizer](bugs/tests-preloaded-daemons-under-tsan.md)
 - [Some seeds of `SeededCheckpointTest` miss its bound on the last generation](bugs/tests-seeded-checkpoint-misses-commit-rate.md)
 - [The full test run fails because its own steps starve each other](bugs/tests-starved-by-builds.md)
