@@ -71,8 +71,8 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
       *connection, {id, file_.handle, offset + cached_length, length - cached_length}, cursor);
   if (result.error == ipc::kUseMount) return kUseMount;
   if (result.error == 0 && !is_verified) verified_lease_ = lease;
-  const uint64_t total_length = cached_length + result.length;
-  return total_length > 0 ? static_cast<int64_t>(total_length) : -result.error;
+  // A short count would pass for the end of the file, and the next read may not repeat the error.
+  return result.error != 0 ? -result.error : static_cast<int64_t>(cached_length + result.length);
 }
 
 }  // namespace mayfly::client

@@ -15,9 +15,9 @@ import pytest
 
 from support.client import Client, write_file
 from support.expected_failures import require_success
-from support.posix import (CACHE_MODES, CACHED_MODE, KERNEL_VERSION, MIB, expect_errno, map_file,
-                           open_descriptor, transfer_asynchronously)
-from support.system import wait_until
+from support.posix import (CACHE_MODES, CACHED_MODE, KERNEL_VERSION, KIB, MIB, expect_errno,
+                           map_file, open_descriptor, transfer_asynchronously)
+from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
 pytest_plugins = ["fault_fixtures"]
 
@@ -373,3 +373,30 @@ def test_refused_write_truncates_nothing(start_store, mode):
             assert length == -errno.ENOSPC
     with open_descriptor(remote_path, os.O_RDONLY) as reader:
         assert os.pread(reader, 10, 8192 * MIB) == b"remote"
+
+
+def lock_and_cache_first_block():
+    os.setsid()
+    fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    descriptor = os.open("file", os.O_RDONLY)
+    for _ in range(4):
+        os.pread(descriptor, 16 * KIB, 0)
+    return descriptor
+
+
+def count_read_bytes(descriptor):
+    return len(os.pread(descriptor, 8 * MIB, 0))
+
+
+def test_preloaded_read_that_is_fenced_after_its_cached_part_is_not_short(start_store):
+    store = start_store(3)
+    (store.mounts[0] / "file").write_bytes(b"x" * 8 * MIB)
+    with Client(store.mounts[2], PRELOAD_PREFIX) as reader:
+        descriptor = reader.call(lock_and_cache_first_block)
+        pid = store.get_node(2)["pid"]
+        with pause_process(pid):
+            reader.start_call(count_read_bytes, descriptor)
+            with open(store.mounts[0] / "lock") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with expect_errno(errno.EIO):
+            reader.finish_call()
