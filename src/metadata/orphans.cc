@@ -118,6 +118,12 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanInte
   if (stored && !is_bug_planted("late_user_forgotten")) {
     users = collect_users(shard, intent.file, inode, std::move(users));
   }
+  if (!stored) {
+    // The creator of an unnamed file is no holder if its reply was repeated by a new primary, and
+    // the poll removes it from `inode.writers` once it has begun to link the file.
+    std::ranges::copy_if(inode.writers, std::back_inserter(users),
+                         [&](LeasedNode writer) { return !is_evicted(shard, writer); });
+  }
   CO_RETURN_IF_ERROR(co_await poll_writers(shard, intent.file));
   CO_ASSIGN_OR_RETURN(users, co_await recall_users(shard, intent.file, std::move(users)));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(intent.file));

@@ -133,6 +133,25 @@ TEST_F(UnnamedFilesTest, ConditionalLinkSucceedsOnceAcrossAFailover) {
   EXPECT_EQ(observer.load_file(name).get(), large_contents);
 }
 
+TEST_F(UnnamedFilesTest, SurvivesAPollDuringItsLinkIfItsCreationSpannedAFailover) {
+  const EntryName name = cluster.make_name();
+  cluster.filter_replies<CreateUnnamedFile>(kPrimary, FrameAction::kDrop);
+  const auto creation =
+      client.call(&FileSystem::create_unnamed_file, name.directory, name.name, 0644);
+  cluster.run_briefly();
+  cluster.filter_requests<CreateUnnamedFile>(kClient, FrameAction::kHold);
+  cluster.crash_and_evict(kPrimary);
+  cluster.run_briefly();  // The new primary collects the holds before the client knows the file.
+  cluster.release_frames();
+  const OpenedFile opened = creation.get();
+  cluster.filter_requests<LinkFile>(kClient, FrameAction::kHold);
+  const Future<Empty> link = link_file(opened, name);
+  cluster.run_for(3s);
+  cluster.release_frames();
+  EXPECT_EQ(link.get_code(), 0);
+  EXPECT_EQ(observer.look_up(name).get_code(), 0);
+}
+
 TEST_F(UnnamedFilesTest, ConditionDetectsAWriteToAnInodeInAnotherShard) {
   const EntryName name = cluster.make_name(kOtherShard);
   observer.rename_entry(file.name, name).get();
