@@ -258,6 +258,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A wait for `flock` on a directory failed with `EINTR` after a stop](bugs/client-directory-lock-interrupted.md)
 - [Another thread's `write` failed with `EBADF` during `dup2`](bugs/client-dup2-not-atomic.md)
 - [A checkpoint that was only opened with `O_TRUNC` counted as closed](bugs/client-emptied-checkpoint-committed.md)
+- [A preloaded `read` that failed in part returned a short count, and no call reported the error](bugs/client-failed-read-returns-short-count.md)
 - [An `fallocate` gave a killed writer's file its name](bugs/client-fallocate-clears-killed-writer.md)
 - [A new, open log blocked commits for 30 s once its preloaded writer had forked](bugs/client-fork-blocks-commit.md)
 - [An `fsync` through a second descriptor did not count as a sync](bugs/client-fsync-through-other-descriptor.md)
@@ -592,6 +593,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Opening an object for writing dropped its ETag and metadata, although nothing was written](bugs/s3-open-drops-metadata.md)
 - [A PUT that just preceded the move of its directory got 503, and its file stayed](bugs/s3-put-before-move-gets-error.md)
 - [A PUT gets 500 while its parent's marker is deleted](bugs/s3-put-beside-deletion-gives-500.md)
+- [A PUT on a healthy node got 503 when another node failed](bugs/s3-put-during-failover-gets-error.md)
 - [An acknowledged PUT appears under another key](bugs/s3-put-lands-in-moved-directory.md)
 - [After a PUT has replaced one of two hard links, the other still has link count 2](bugs/s3-put-leaves-stale-link-count.md)
 - [A PUT replaces a newer file in a directory that has been moved](bugs/s3-put-replaces-file-in-moved-directory.md)
