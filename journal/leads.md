@@ -43,8 +43,6 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
   196 repetitions passed. A review found such a window only for
   [a moved checkpoint](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md).
-- A test's `umount --lazy` stayed in state D in `fuse_kill_sb_anon` on Linux 7.3, after a cut-off node with a dirty mapping had
-  been killed. No daemon was left.
 - One `msync` gave `EIO` without a fault, with two writers and two mappers that rarely synced.
 - h5py reported a truncated file when writers contended under `--write-behind`; no control was run.
 - A job that was begun by release 0.1.0 and is resumed with another `--report` path does not report the earlier results.
