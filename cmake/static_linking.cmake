@@ -3,7 +3,7 @@
 # - libfuse3, whose licence (LGPL) requires that users can replace it;
 # - ISA-L, of which Debian has no static archive;
 # - glibc, for name resolution, and libgcc_s, whose static archive needs glibc 2.35.
-# See also src/static_runtime.
+# See also static_runtime/.
 
 # Makes an imported target use the static archive beside its shared library, if there is one.
 function(mayfly_prefer_static_archive target)

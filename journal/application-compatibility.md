@@ -96,7 +96,7 @@ expected failures and 5,769 others. I did not classify them again.
 
 | Reports | Tests |
 |---|---|
-| Bring-up: UnifyFS 499, 525, 568, 812; CHFS, a request during initialization | `test_bring_up.py`, `tests/runtime/rendezvous_test.cc` (1,000 ranks, but not 1,000 daemons) |
+| Bring-up: UnifyFS 499, 525, 568, 812; CHFS, a request during initialization | `test_bring_up.py`, `tests/unit/runtime/rendezvous_test.cc` (1,000 ranks, but not 1,000 daemons) |
 | Teardown: UnifyFS 157; BeeGFS 72, 93 | `test_lifecycle_teardown.py`, `test_lifecycle_access.py` |
 | Stage-out under each launcher: UnifyFS 630 | `test_main_job.py`, `test_lifecycle_run.py` |
 | `flock` in h5py 1101 | `test_application_hdf5.py` |
@@ -104,7 +104,7 @@ expected failures and 5,769 others. I did not classify them again.
 | Python's children and threads: Hermes 490, syscall_intercept 115 | `test_application_processes.py` |
 | `memmap` in numpy 9894 | `test_application_arrays.py` |
 | `cp -p` in UnifyFS 729 | `test_application_tools.py` |
-| Repair: GlusterFS 473, 934; 3FS 335 | `tests/replication/reprotection_rules_test.cc`, `test_faults_memory.py`, `test_lifecycle_nodes.py` |
+| Repair: GlusterFS 473, 934; 3FS 335 | `tests/unit/replication/reprotection_rules_test.cc`, `test_faults_memory.py`, `test_lifecycle_nodes.py` |
 
 ## The example
 

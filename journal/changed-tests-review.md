@@ -51,7 +51,7 @@ All five were [narrowed](checker-allowances.md) afterwards, which exposed defect
 ## From 505736a to 5563640
 
 This second review is independent of the changes too, and its verdicts are model-labelled and from reading only.
-It leaves out the cluster tests of staging and jobs, and all but one test in `tests/staging`. It covers the
+It leaves out the cluster tests of staging and jobs, and all but one test in `tests/unit/staging`. It covers the
 allowances that [the audit](checker-allowances.md) marks as new.
 
 ### Weaker without justification, and since restored

@@ -41,7 +41,7 @@ An independent reviewer (a model), who wrote none of the changes, read each chan
 |---|---|---|---|---|
 | `PlaceholderTest`, pins and names in `MirrorTest`, `PinnedLockTest`, `MountListTest`, `CApiTest`, the placeholder cases of `test_preload*.py` | 9f56e96 | Deleted, or limited to reads | The mechanism is gone; `transparency_test.cc` checks the outcomes | Accepted |
 | The lists of needed libraries; `[mmap]` of `test_daemon_exit_fails_calls_that_need_the_mount` | 9f56e96 to e757e92 | No `librt`; the case is deleted | That `mmap` sends no request now | Accepted |
-| `reading_threads_test.cc`, page patches and size prediction in `tests/fuse`, `test_overwrites_reach_the_daemon_together` | cdacbdd | Deleted | The mechanisms are gone. Objection: some outcomes are still promised | Two cluster tests added in 8365a0c |
+| `reading_threads_test.cc`, page patches and size prediction in `tests/unit/fuse`, `test_overwrites_reach_the_daemon_together` | cdacbdd | Deleted | The mechanisms are gone. Objection: some outcomes are still promised | Two cluster tests added in 8365a0c |
 | `test_page_records.py`, `test_lifecycle_mappings.py` | cdacbdd | They select the cached mode, and match a descriptor by its directory | As strict | Accepted |
 | `test_out_of_memory.py` | b8b397d | It inspects the daemon, not its `srun` | As strict | Accepted |
 | `UnhealthyNodeIsEvictedUntilItRecovers`, the random membership faults, `HungDiskIsReportedAndWritersResumeInOrder` | 54c30fe | Deleted; dropped renewals; `DiskState` | A disk no longer affects the lease, and the new fault is equivalent | Accepted |
@@ -53,7 +53,7 @@ An independent reviewer (a model), who wrote none of the changes, read each chan
 | Test | Commit | Change | Verdict | State at the end |
 |---|---|---|---|---|
 | `MergePrecedesTheBackfillOfOtherShardsInAFullStore` | 4b3d36f | The two nodes that do not merge are larger | A changed workload, with the same assertions and planted bug | Accepted |
-| Four tests in `tests/replication`, `TimedOutLockTest`, the sync count in `SoleSurvivorTest` | 3bedefc, 62c97cc | A write before the faults, no sync, or no wait for a close | They keep the fault on the intended request; same assertions | Accepted |
+| Four tests in `tests/unit/replication`, `TimedOutLockTest`, the sync count in `SoleSurvivorTest` | 3bedefc, 62c97cc | A write before the faults, no sync, or no wait for a close | They keep the fault on the intended request; same assertions | Accepted |
 | The exit notice in `MembershipCluster` and the simulator | 4b3d36f | No deadline | It follows the supervisor | Accepted |
 | `OneWayPartitionTest`, `registers.py`, stall limits, the simulated network and disk | Several | A filter is gone, fewer zeros are excused, more faults | Stricter. The stall limits, 20 and 40 s, exceed the manual's 10 s | Accepted |
 | The teardown of `fault_cluster`; `find_leftovers` | c24ec3f, b8bf81b | All daemons end together; mounts from before the job are ignored | A store's own leftovers still count | Accepted |

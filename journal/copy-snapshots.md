@@ -22,4 +22,4 @@ migration, overlay export, promotion, scrubber) own its `Replica` through a `sha
 
 An AddressSanitizer build of an earlier commit passed the seed, and Valgrind could not read the binary's debug
 information. A gdb breakpoint on the store's destructor showed the destruction between the start of the comparison and
-the crash. A test in `tests/replication/migration_test.cc` forces both orders with a disk latency of 100 ms.
+the crash. A test in `tests/unit/replication/migration_test.cc` forces both orders with a disk latency of 100 ms.

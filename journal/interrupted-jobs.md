@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator kills nodes, but it has no processes, signals or kernel that closes a dead process's files.
-`tests/cluster/test_interrupted_jobs.py` covers those with 7 faults, 4 checkpoint layouts, and a fast and a slow
+`tests/cluster/checkpoint/test_interrupted_jobs.py` covers those with 7 faults, 4 checkpoint layouts, and a fast and a slow
 archive. The job logs each step outside the store.
 
 ## Design

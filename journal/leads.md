@@ -16,7 +16,7 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | `recover` cannot work in a full archive; import failures are not synced | Fixed: [the first](bugs/staging-full-archive-blocks-recovery.md), [the second](bugs/staging-import-failures-are-not-synced.md) |
 | The preload library misses direct system calls, and blocks signals | Fixed: [the first](bugs/client-direct-system-calls.md), [the second](bugs/client-signal-blocked-during-wait.md) |
 | An archive hangs on one node | [Fixed](bugs/staging-archive-hangs-on-drain-leader.md), also for [a hung `fsync`](bugs/staging-hung-fsync-is-awaited.md) |
-| False holes from `SEEK_DATA` | No failure with `lseek`, `cp` or `tar --sparse` after another node's unclosed writes (`tests/cluster/test_posix_sizes.py`). The mount has no LSEEK, so `fuse_lseek` (`fs/fuse/file.c`) requests the size and counts every byte before it as data. `st_blocks` covers the size |
+| False holes from `SEEK_DATA` | No failure with `lseek`, `cp` or `tar --sparse` after another node's unclosed writes (`tests/cluster/semantics/test_posix_sizes.py`). The mount has no LSEEK, so `fuse_lseek` (`fs/fuse/file.c`) requests the size and counts every byte before it as data. `st_blocks` covers the size |
 | Concurrent jobs in one `ARCHIVE_DIR` | No failure in 27 rounds of three jobs |
 | A restart during staging | No failure in 9 jobs with 17 restarts |
 | A killed `slurmstepd` | No failure in 5 cases |

@@ -64,7 +64,7 @@ and without the queue.
 | Mark the moving directory, and refuse a move that meets a marked ancestor | Reasoned only. Moves into a directory would starve while one of its ancestors keeps moving |
 | **Store the pending target, and search through both parents** | Built. Only moves that could really form a cycle conflict. The lock and its queue are gone |
 
-The argument is in `src/metadata/directory_moves.h`. Two things were wrong in the first sketch:
+The argument is in `src/metadata/namespace/directory_moves.h`. Two things were wrong in the first sketch:
 
 - `SetParent` was to erase the pending move. A new primary repeats that step, and would then overwrite the
   parent that a later move had set. So the record stays until the rename is forgotten.

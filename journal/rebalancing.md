@@ -66,7 +66,7 @@ node that rejoins.
 
 ## Review
 
-`tests/replication/migration_faults_test.cc` injects nine faults into each of the three nodes at each of
+`tests/unit/replication/migration_faults_test.cc` injects nine faults into each of the three nodes at each of
 a migration's steps, during overwrites. It found no loss. It injects one fault at a time and reorders no
 frames, so it does not replace the simulator, which found a backup that acknowledged what only its
 target had applied.

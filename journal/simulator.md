@@ -4,7 +4,7 @@
 
 The protocol's failures need a fault inside a window of a few hundred microseconds, often followed
 by a second one. Real daemons reach such a window rarely and never twice. The rules of the first
-checker were written from the promises and `fs/file_system.h`, before the implementation existed.
+checker were written from the promises and `fs/api/file_system.h`, before the implementation existed.
 The lock rules and the refinements under "Wrong guesses" came after reading it.
 
 ## Decisions

@@ -9,6 +9,6 @@ State: fixed
   may need. `PrecopyRecovery::precedes_commit` takes the same number for the time of the cut.
 - **Fix:** Before the program may remove a cut's results, the leader sends the first pass that saved them to the holders
   of the plan. A successor commits the cut with that pass, or saves the results itself if it has none.
-- **Test:** `RestartPublishesTheFileTypeOfAnAdoptedCut` in `tests/staging/committed_results_test.cc`; its first case
+- **Test:** `RestartPublishesTheFileTypeOfAnAdoptedCut` in `tests/unit/staging/committed_results_test.cc`; its first case
   fails without the fix.
 - **Cost:** With a declared marker, one call to each holder of the plan for each commit.

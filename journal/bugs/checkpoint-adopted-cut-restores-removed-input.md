@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The replica of a cut lacked the [omitted files](staging-dead-writer-drops-staged-in-file.md), so its commit
   recorded no `input_digest`.
 - **Fix:** The replica has them.
-- **Test:** `CutOfADeadLeaderAccountsForTheInput` in `tests/staging/declared_marker_test.cc`.
+- **Test:** `CutOfADeadLeaderAccountsForTheInput` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** The paths of open files are sent twice.

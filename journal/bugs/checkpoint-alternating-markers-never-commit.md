@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Each change of the marker's name restarted the wait for the log.
 - **Fix:** Any repeated marker shows the file to be a log. The call that completes a marker waits for a cut; see
   [checkpoint-cuts.md](../checkpoint-cuts.md).
-- **Test:** `tests/staging/declared_marker_test.cc`, `AlternatingMarkersShowThatAFileIsALog`; the tester's own case
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `AlternatingMarkersShowThatAFileIsALog`; the tester's own case
   failed before the fix and passes after it.
 - **Cost:** Each marker waits for a round.

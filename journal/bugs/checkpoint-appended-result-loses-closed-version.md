@@ -8,6 +8,6 @@ State: open
 - **Cause:** `CloseTracker::record_close` discards the offset of the first append at a close without a release, because
   that close may have ended a later version.
 - **Fix:** None has been tried, for lack of time. A poll would have to report both that offset and the close.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_restart_publishes_the_closed_version_of_an_appended_result`,
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_restart_publishes_the_closed_version_of_an_appended_result`,
   expected to fail.
 - **Cost:** None.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** A cut waited for an open, unchanged file only if a sibling had been rewritten.
 - **Fix:** It waits for every such file, until it is closed or appended to, or for 30 s. An overwrite in between skips
   the generation, because it may also belong to the next one.
-- **Test:** `tests/staging/declared_marker_test.cc`, `MarkerWaitsForAnOpenPartWhoseWritesAreAllBuffered`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `MarkerWaitsForAnOpenPartWhoseWritesAreAllBuffered`.
 - **Cost:** A log that is reopened and idle delays one commit by up to 30 s. A program that always flushes its parts
   in place after the marker gets a commit only when it succeeds.

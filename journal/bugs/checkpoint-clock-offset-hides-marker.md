@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The newest file was found by the ctimes of different hosts.
 - **Fix:** The call that completes a marker waits for a cut; see [checkpoint-cuts.md](../checkpoint-cuts.md).
   Without a declared marker, the leader orders announced changes.
-- **Test:** `tests/staging/checkpoint_order_test.cc`, `ClockOffsetsAndStepsChangeNoCommit`; the tester's own case
+- **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `ClockOffsetsAndStepsChangeNoCommit`; the tester's own case
   failed before the fix and passes after it.
 - **Cost:** Each marker waits for a round. Without one, a message for each file.

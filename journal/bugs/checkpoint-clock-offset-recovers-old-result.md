@@ -9,6 +9,6 @@ State: fixed
 - **Fix:** Each leader reserves a higher range of numbers by an exclusive create in the precopy directory. A job's
   start time exceeds those of the jobs in the same parent directory. Messages have ids that are only compared for
   equality.
-- **Test:** `tests/staging/committed_results_test.cc`, `PrecopiesOfALeaderWithAFastClockDoNotSupersedeLaterOnes`;
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `PrecopiesOfALeaderWithAFastClockDoNotSupersedeLaterOnes`;
   seen to fail without the fix.
 - **Cost:** A new journal file. One listing of the parent directory for each job.

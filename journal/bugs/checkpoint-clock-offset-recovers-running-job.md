@@ -6,7 +6,7 @@ State: fixed
 - **Symptom:** The job's later results were never saved (2 of 2 runs).
 - **Cause:** A heartbeat that looked older than 2 minutes was not observed.
 - **Fix:** Every heartbeat is observed, and only a change counts. The directories of one recovery share the wait.
-- **Test:** `tests/staging/job_lock_test.cc`, `RunningJobIsNotRecoveredByAHostWhoseClockIsAhead`; seen to fail
+- **Test:** `tests/unit/staging/job_lock_test.cc`, `RunningJobIsNotRecoveredByAHostWhoseClockIsAhead`; seen to fail
   without the fix.
 - **Cost:** Each recovery after a kill takes 3 s longer, or 20 s in an archive without locks, also long after the
   kill.

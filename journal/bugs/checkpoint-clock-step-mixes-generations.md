@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** One part of generation 2 was committed beside generation 1, in every run.
 - **Cause:** The overwritten part got an older ctime than the marker.
 - **Fix:** The call that completes a marker waits for a cut; see [checkpoint-cuts.md](../checkpoint-cuts.md).
-- **Test:** `tests/staging/checkpoint_order_test.cc`, `ClockOffsetsAndStepsChangeNoCommit`; the tester's own case
+- **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `ClockOffsetsAndStepsChangeNoCommit`; the tester's own case
   failed before the fix and passes after it.
 - **Cost:** Each marker waits for a round.

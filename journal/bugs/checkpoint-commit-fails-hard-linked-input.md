@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** If a restored file has several links, `mayfly run` lists the inputs and the checkpoints. If it finds
   another link there, COMMAND waits for the stage-in, with a message. Two links within one checkpoint failed in the
   same way.
-- **Test:** `tests/cluster/test_checkpoint_path_conflicts.py::test_commit_does_not_fail_an_input_that_is_a_hard_link`;
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_path_conflicts.py::test_commit_does_not_fail_an_input_that_is_a_hard_link`;
   both cases were seen to fail without the fix.
 - **Cost:** A restart makes one more `stat` for each checkpoint file. With links elsewhere, as after `cp -al`, one
   process lists all input before COMMAND starts; not measured.

@@ -15,6 +15,6 @@ State: fixed
   results while the checkpoint was being copied. Now a journal and the manifest tell the recovery which are needed, a
   renamed directory is copied again, a replaced one is set aside, and results are saved beside the copy. The same
   test file has a case for each.
-- **Test:** `tests/staging/committed_results_test.cc`, `DeletedAndRenamedResultsStayUntilTheNextCommit`; seen to
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `DeletedAndRenamedResultsStayUntilTheNextCommit`; seen to
   fail without the fix.
 - **Cost:** Archive space until the next commit. A committed result or any directory that is renamed is copied again. Not measured.

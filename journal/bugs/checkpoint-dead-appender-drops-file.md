@@ -10,8 +10,8 @@ State: fixed
   contents. For the latter, the inode records its size at the first append after a close or sync, and at the death of
   an `O_APPEND` writer that has not written. A dead writer's overwrite of a committed inode prevents commits under any
   name.
-- **Test:** `DeadWriterTest` in `tests/staging/declared_marker_test.cc`;
-  `tests/cluster/test_checkpoint_limits.py::test_closed_files_are_committed_after_the_death_of_an_appender`.
+- **Test:** `DeadWriterTest` in `tests/unit/staging/declared_marker_test.cc`;
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_closed_files_are_committed_after_the_death_of_an_appender`.
 - **Cost:** Two more fields in an inode, and one in `AttributeChange`. Such a file is committed with the dead writer's
   appends, [as a log is](checkpoint-torn-append-is-committed.md). A later fix covers [writes without
   `O_APPEND`](checkpoint-dead-writer-drops-extended-file.md).

@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** A terminated `tee` made every attempt start afresh (3 of 3 runs).
 - **Cause:** The marker waited 30 s for a close that could not come.
 - **Fix:** Such a file is left out at once.
-- **Test:** `tests/staging/checkpoint_order_test.cc`, `NewFileOfADeadWriterDoesNotBlockTheLastCommit`; the tester's
+- **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `NewFileOfADeadWriterDoesNotBlockTheLastCommit`; the tester's
   own case failed before the fix and passes after it.
 - **Cost:** None.

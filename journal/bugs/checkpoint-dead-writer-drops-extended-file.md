@@ -12,8 +12,8 @@ State: fixed
   never left out: the generation of the death is skipped, and later ones have the file as it is. A committed log with an
   overwritten header, which was deleted from the archive in the same way, is committed at once.
 - **Test:** `DeadWriterTest` and `ClosedFileThatADeadNodeHasExtendedIsNeverLeftOut` in
-  `tests/staging/declared_marker_test.cc`; `ClosedFileOfAKilledWriterIsNotLeftOut` in
-  `tests/staging/checkpoint_order_test.cc`.
+  `tests/unit/staging/declared_marker_test.cc`; `ClosedFileOfAKilledWriterIsNotLeftOut` in
+  `tests/unit/staging/checkpoint_order_test.cc`.
 - **Cost:** Three more bytes in each inode, and the skipped generation.
 - **Failed attempts:** Refusing all commits while such a file stands was rejected without a trial: a job that restarts
   its ranks and leaves the torn generation behind would never get another.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The commit omits the file, and names it by its new path. The input has only the old one, which counts as removed.
 - **Fix:** An input is closed contents, so the commit [has it](checkpoint-dead-writer-drops-extended-file.md) under its new
   name.
-- **Test:** `test_restart_has_a_renamed_input_whose_writer_has_died` in `tests/cluster/test_checkpoint_restarts.py`.
+- **Test:** `test_restart_has_a_renamed_input_whose_writer_has_died` in `tests/cluster/checkpoint/test_checkpoint_restarts.py`.
 - **Cost:** The input is copied to the archive.

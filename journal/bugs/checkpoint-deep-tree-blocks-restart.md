@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** `File name too long`, with exit code 122.
 - **Cause:** Each new level had a hidden name of 43 bytes.
 - **Fix:** Only the outermost new directory has one.
-- **Test:** `tests/staging/declared_marker_test.cc`, `OnlyTheOutermostNewDirectoryHasAHiddenName`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `OnlyTheOutermostNewDirectoryHasAHiddenName`.
 - **Cost:** None.

@@ -10,6 +10,6 @@ State: open
   close. A kill can come at any time before that write, so every rule that commits the first program's marker also
   commits the second one's unwritten marker over a whole generation. [Inspecting the
   child](checkpoint-inherited-result-is-withheld.md) failed in that way for results.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_empty_marker_that_an_idle_child_has_open_is_committed`,
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_empty_marker_that_an_idle_child_has_open_is_committed`,
   expected to fail.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** An equal file was taken for the published precopy.
 - **Fix:** Not if the precopy began with an append and its record names that file as the replaced one.
 - **Test:**
-  `tests/cluster/test_resumed_reports.py::test_restart_keeps_an_earlier_result_that_equals_the_appended_one`; seen
+  `tests/cluster/checkpoint/test_resumed_reports.py::test_restart_keeps_an_earlier_result_that_equals_the_appended_one`; seen
   to fail without the fix.
 - **Cost:** None.

@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** A restart publishes results that follow the commit. Such a slab got no task, and only a task removed a
   checkpoint.
 - **Fix:** The planner removes the checkpoints of finished slabs.
-- **Test:** `tests/cluster/test_application_tomography.py::test_planner_removes_the_checkpoints_of_finished_slabs`.
+- **Test:** `tests/cluster/applications/test_application_tomography.py::test_planner_removes_the_checkpoints_of_finished_slabs`.
 - **Cost:** One more listing for each scan and plan.

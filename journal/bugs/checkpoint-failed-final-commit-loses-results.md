@@ -7,5 +7,5 @@ State: fixed
   commit. The restart resumed from the earlier commit without that result, and without a message.
 - **Cause:** `keeps_precopies_for_restart` took COMMAND's success for that of the final commit.
 - **Fix:** The final stage-out also leaves the remaining precopies if a checkpoint's last state is not committed.
-- **Test:** `FailedFinalCommitLeavesTheDeletedResultsOfTheLastOne` in `tests/staging/committed_results_test.cc`.
+- **Test:** `FailedFinalCommitLeavesTheDeletedResultsOfTheLastOne` in `tests/unit/staging/committed_results_test.cc`.
 - **Cost:** Such a job leaves hidden files until its restart or `mayfly recover`.

@@ -8,6 +8,6 @@ State: fixed
   several passes have missed it. It also ignored the precopies in directories that the store no longer had.
 - **Fix:** The final stage-out of a failed job with a checkpoint removes no precopy, and its journals only if no
   directory has one. The pass after COMMAND's end removes at once what it has not found and no commit needs.
-- **Test:** `tests/staging/committed_results_test.cc`, `RestartPublishesACommittedResultThatHasJustLeftItsPath`;
-  `tests/cluster/test_checkpoint_limits.py::test_restart_publishes_a_committed_result_that_has_left_its_path`.
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RestartPublishesACommittedResultThatHasJustLeftItsPath`;
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_restart_publishes_a_committed_result_that_has_left_its_path`.
 - **Cost:** The precopies of a dead node stay until the restart, as after a kill.

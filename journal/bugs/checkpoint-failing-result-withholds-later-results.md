@@ -11,6 +11,6 @@ State: fixed
 - **Fix:** From its second failing pass in a row, the leader records the failure in `failure.jsonl`. Unless a later pass
   is confirmed, `mayfly recover` names that result, in its report too, and exits with 1. Publishing the later results
   could put a `_SUCCESS` file before the failed one. A restart needs neither, and goes on.
-- **Test:** `RecoveryFailsWhileItWithholdsTheLaterResults` in `tests/staging/committed_results_test.cc`; it fails without
+- **Test:** `RecoveryFailsWhileItWithholdsTheLaterResults` in `tests/unit/staging/committed_results_test.cc`; it fails without
   the fix.
 - **Cost:** One small write for each failing pass. An archive that refuses even that one has no such record.

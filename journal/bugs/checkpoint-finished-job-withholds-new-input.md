@@ -11,6 +11,6 @@ State: fixed
   that a failed attempt had staged out, so in-place jobs are excepted: see [what
   remains](checkpoint-input-after-a-finished-job-is-wrong.md).
 - **Test:**
-  `tests/cluster/test_checkpoint_inputs.py::test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input`; seen
+  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input`; seen
   to fail without the fix.
 - **Cost:** A finished job that is started again repeats its tasks.

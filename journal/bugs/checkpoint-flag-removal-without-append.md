@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** [The fix for torn appends](checkpoint-torn-append-follows-marker.md) reverted the appends in
   `MarkerPolicy::amend_cut`, but kept the removals of empty files and the renames of late parts.
 - **Fix:** If there are both, the previous cut stands.
-- **Test:** `FlagRemovalIsNotCommittedWithoutTheAppendBeforeIt` in `tests/staging/declared_marker_test.cc`.
+- **Test:** `FlagRemovalIsNotCommittedWithoutTheAppendBeforeIt` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** None.

@@ -8,6 +8,6 @@ State: fixed
   the archive.
 - **Fix:** The commit fails, with a warning, and is repeated until the inode has been imported or freed.
 - **Test:**
-  `tests/cluster/test_checkpoint_restarts.py::test_commit_in_a_full_store_keeps_the_source_of_a_restored_file`; seen
+  `tests/cluster/checkpoint/test_checkpoint_restarts.py::test_commit_in_a_full_store_keeps_the_source_of_a_restored_file`; seen
   to fail without the fix.
 - **Cost:** No commit while the store is full and the job has such a file.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Any larger version of an inode was taken for an append.
 - **Fix:** Nodes report each change below the size of the last cut. The call that completes a marker waits for a
   cut; see [checkpoint-cuts.md](../checkpoint-cuts.md).
-- **Test:** `tests/staging/declared_marker_test.cc`, `PartThatGrowsInPlaceIsNoLog`; the tester's own case failed
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `PartThatGrowsInPlaceIsNoLog`; the tester's own case failed
   before the fix and passes after it.
 - **Cost:** One message for the first overwrite of a file on each node.

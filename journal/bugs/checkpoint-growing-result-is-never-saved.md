@@ -7,7 +7,7 @@ State: fixed
   said so.
 - **Cause:** Each copy was discarded, because the file had changed.
 - **Fix:** After one such copy, the file is cloned within the store, and the clone is copied.
-- **Test:** `tests/staging/committed_results_test.cc`, `ResultThatIsAppendedToDuringEveryCopyIsSaved`; seen to fail
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `ResultThatIsAppendedToDuringEveryCopyIsSaved`; seen to fail
   without the fix.
 - **Cost:** Space for the clone. A file that changes even during its clone, or has no space for one, is still not
   saved.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** A larger size was taken for proof of appends.
 - **Fix:** Each node tells the round which files have unsynced writes that did not begin at their end. Those keep their
   committed version.
-- **Test:** `tests/staging/checkpoint_test.cc`, `OverwrittenOpenFileThatHasGrownIsNoLog`.
+- **Test:** `tests/unit/staging/checkpoint_test.cc`, `OverwrittenOpenFileThatHasGrownIsNoLog`.
 - **Cost:** None.

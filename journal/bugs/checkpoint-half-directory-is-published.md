@@ -7,7 +7,7 @@ State: fixed
 - **Cause:** Precopies are made in no order, and nothing recorded whether a pass had completed.
 - **Fix:** The leader journals each completed pass that has found a changed tree. A restart sets a new directory
   aside, and names it, unless such a pass has found it.
-- **Test:** `tests/staging/committed_results_test.cc`, `RestartPublishesARenamedDirectoryWholeOrNotAtAll`; seen to
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RestartPublishesARenamedDirectoryWholeOrNotAtAll`; seen to
   fail without the fix.
 - **Cost:** One fsync for each such pass of a job with a checkpoint. Files that follow in a directory which a pass
   has completed are still published one by one.

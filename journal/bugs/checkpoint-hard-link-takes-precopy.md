@@ -7,7 +7,7 @@ State: fixed
   commits.
 - **Cause:** A name without a precopy took that of any name of the inode that the pass had not reached.
 - **Fix:** Only a file with one name reuses a precopy.
-- **Test:** `tests/staging/committed_results_test.cc`, `NewHardLinkDoesNotTakeThePrecopyOfAnotherName`; seen to fail
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `NewHardLinkDoesNotTakeThePrecopyOfAnotherName`; seen to fail
   without the fix.
 - **Cost:** A renamed hard link is copied again. Not measured.
 - **Failed attempts:** With 200 files the test passed without the fix: both names were in one page of the listing.

@@ -9,5 +9,5 @@ State: fixed
   then ended the wait.
 - **Fix:** Nodes report their unwritten handles. A cut waits only for those that no earlier marker has found, and
   another handle's close does not end that wait.
-- **Test:** `tests/staging/declared_marker_test.cc`, `HandleThatIsNeverWrittenNeitherMixesNorBlocksGenerations`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `HandleThatIsNeverWrittenNeitherMixesNorBlocksGenerations`.
 - **Cost:** The first marker after such an open can be skipped. A node with over 1,024 such handles gets the old rule.

@@ -8,6 +8,6 @@ State: fixed
   list](checkpoint-changed-input-restores-removed-files.md) was not used.
 - **Fix:** If a stage-out writes into that directory, the empty input has a digest of its rules.
 - **Test:**
-  `tests/cluster/test_checkpoint_inputs.py::test_in_place_job_with_initially_empty_input_resumes_from_its_commit`;
+  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_in_place_job_with_initially_empty_input_resumes_from_its_commit`;
   seen to fail without the fix.
 - **Cost:** None.

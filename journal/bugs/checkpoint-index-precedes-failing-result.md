@@ -11,7 +11,7 @@ State: fixed
   after an error and after COMMAND's end. A pass that follows COMMAND is confirmed before its sweep. Versions that only
   failing passes have saved go at once, so a lasting failure does not accumulate them.
 - **Test:** `RestartDoesNotPublishAnIndexBeforeIt` and `KillDuringTheLastPassDoesNotPublishAnIndexBeforeItsResult` in
-  `tests/staging/committed_results_test.cc`; they fail without the fix.
+  `tests/unit/staging/committed_results_test.cc`; they fail without the fix.
 - **Cost:** The archive needs room for two versions of the results that are rewritten between two passes. Without it,
   there is no commit until COMMAND ends, and the job says so. A full archive frees only deleted files that no commit
   needs and whose names are unused. After COMMAND it frees all that no commit has under another inode, because the

@@ -9,7 +9,7 @@ State: fixed
   once.
 - **Fix:** With a checkpoint, the precopy of a rewritten, replaced or deleted file stays until the pass that found this
   is confirmed. A recovery publishes it instead of the unconfirmed one.
-- **Test:** `RecoveryDoesNotPublishAnIndexBeforeItsResult` in `tests/staging/committed_results_test.cc`.
+- **Test:** `RecoveryDoesNotPublishAnIndexBeforeItsResult` in `tests/unit/staging/committed_results_test.cc`.
 - **Cost:** Such precopies take space, and deleted files can reappear, for two more passes. For a pass with an
   error, see [the later fix](checkpoint-index-precedes-failing-result.md).
 - **Failed attempts:** Keeping the old precopy only until the end of its successor's pass failed the test: until the

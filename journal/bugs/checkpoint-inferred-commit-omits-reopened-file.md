@@ -8,7 +8,7 @@ State: open
 - **Cause:** `Attributes::closed_size` shows closed contents only for appends and [dead
   writers](checkpoint-dead-writer-drops-extended-file.md).
 - **Fix:** None.
-- **Test:** `InferredCommitHasAClosedFileThatIsBeingExtended` in `tests/staging/checkpoint_order_test.cc`, expected to
+- **Test:** `InferredCommitHasAClosedFileThatIsBeingExtended` in `tests/unit/staging/checkpoint_order_test.cc`, expected to
   fail.
 - **Cost:** None.
 - **Failed attempts:** `get_closed_size` reported `had_synced_data` for live writers too, and each cut had such a file

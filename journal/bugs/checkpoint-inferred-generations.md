@@ -15,11 +15,11 @@ State: open
   the guess. A wrong guess no longer destroys the commit before it:
   `.mayfly-checkpoint/previous` has hard links to the replaced files. An open log is now committed from a cut, with
   its current bytes.
-- **Test:** `tests/cluster/test_checkpoint_limits.py` has an expected failure for each of the first two:
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py` has an expected failure for each of the first two:
   `test_generation_without_a_marker_is_not_mixed_with_the_next` and
   `test_generation_in_place_is_committed_after_a_file_that_was_written_once`. The fix has
   `test_documented_commands_revert_an_inferred_commit` and `test_inferred_commit_has_the_synced_records_of_a_log`;
-  `tests/staging/checkpoint_order_test.cc` has `PreviousCommitIsRestorableAfterAKillAtAnyCall`.
+  `tests/unit/staging/checkpoint_order_test.cc` has `PreviousCommitIsRestorableAfterAKillAtAnyCall`.
 - **Cost:** The archive holds the replaced files until the next commit, unless it fills up.
 - **Failed attempts:** Two designs were rejected before they were built. Renaming the replaced files away leaves their
   names missing for a moment. Committing the current bytes of an overwritten open file would make every commit an

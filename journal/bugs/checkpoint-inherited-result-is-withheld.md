@@ -7,7 +7,7 @@ State: open
   that names the copy in `.mayfly-partial`. An empty result only gets a warning.
 - **Cause:** The store cannot tell an idle child from one that will still write.
 - **Fix:** None.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_restart_publishes_a_result_that_an_idle_child_has_open`,
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_restart_publishes_a_result_that_an_idle_child_has_open`,
   expected to fail.
 - **Cost:** None.
 - **Failed attempts:** Two fixes were considered, and not built. Trusting the opener's close publishes half files of

@@ -12,7 +12,7 @@ State: open
   `Manifest::is_emptied` requires an earlier commit with files; without one, the job may just have consumed its queue.
 - **Fix:** None. [Staging in everything](checkpoint-finished-job-withholds-new-input.md) after an in-place job
   extended case 1 to jobs that leave a subdirectory, and was reverted for them.
-- **Test:** `tests/cluster/test_checkpoint_inputs.py::test_job_after_a_finished_in_place_job_gets_no_stale_marker`, an
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_a_finished_in_place_job_gets_no_stale_marker`, an
   expected failure without a subdirectory, and
-  `tests/cluster/test_checkpoint_inputs.py::test_job_after_a_finished_one_gets_a_replaced_input`, an expected failure.
+  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_a_finished_one_gets_a_replaced_input`, an expected failure.
 - **Cost:** None.

@@ -15,7 +15,7 @@ State: fixed
   result would. After a `chmod` of the input, the result is kept elsewhere with a warning, as after any change by the
   user.
 - **Test:** `test_result_with_the_size_and_mtime_of_its_input_is_kept` and the three tests after it in
-  `tests/cluster/test_resumed_results.py`; seen to fail without the fix.
+  `tests/cluster/checkpoint/test_resumed_results.py`; seen to fail without the fix.
 - **Cost:** A resumed job reads the archive's earlier copy of each such input once more, and again in the final
   stage-out if the node's cache of checksums has overflowed. Not measured.
 - **Rejected:** A mark of the origin in the inode, the journal and the result list: earlier archives lack it. Failing

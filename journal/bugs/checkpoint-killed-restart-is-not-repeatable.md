@@ -9,6 +9,6 @@ State: fixed
   the original mode was only in memory.
 - **Fix:** The job file is removed first, a recovery removes a directory without one, and the mode is journaled
   before it is changed.
-- **Test:** `tests/staging/committed_results_test.cc`, `RestartThatIsKilledAtAnyCallCanBeRepeated`; seen to fail
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RestartThatIsKilledAtAnyCallCanBeRepeated`; seen to fail
   without the fix.
 - **Cost:** One more fsync, and a file for each read-only directory.

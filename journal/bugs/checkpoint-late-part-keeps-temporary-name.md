@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** Only appends and removals could amend a cut.
 - **Fix:** So can the rename of such a part over another file. The state before the rename, which the directory really
   had, can still be committed first.
-- **Test:** `tests/staging/declared_marker_test.cc`, `PartMayGetItsFinalNameAfterTheMarker`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `PartMayGetItsFinalNameAfterTheMarker`.
 - **Cost:** None.

@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** Between a file and a directory with one path, the recovery always chose the later one.
 - **Fix:** The one that the last commit includes gets the path, unless the archive already has the other type there. The
   later one is set aside.
-- **Test:** `CommittedEntriesKeepTheirTypesIfTheRestartFailsAtAnyCall` in `tests/staging/committed_results_test.cc`.
+- **Test:** `CommittedEntriesKeepTheirTypesIfTheRestartFailsAtAnyCall` in `tests/unit/staging/committed_results_test.cc`.
   `CommittedResultThatADirectoryHasReplacedIsKept` expected this bug, and now requires the committed file under its
   name. `DirectoriesWithOneNameAreAllSetAside` now commits before its first directory, so that both are still set aside.
 - **Cost:** The resumed job finds the earlier type in the archive, as it does after a kill just after the commit.

@@ -7,7 +7,7 @@ State: fixed
   remains.
 - **Cause:** Every commit replaced `.mayfly-checkpoint/previous`.
 - **Fix:** A commit that only appends to files of up to 64 MiB adds their old versions to it instead.
-- **Test:** `tests/staging/checkpoint_test.cc`, `LineOfALogDoesNotDisplaceThePreviousCommit` and
+- **Test:** `tests/unit/staging/checkpoint_test.cc`, `LineOfALogDoesNotDisplaceThePreviousCommit` and
   `LongerRewriteAdvancesThePreviousCommit`.
 - **Cost:** Such a commit reads both versions from the archive.
 - **Failed attempts:** Comparing only sizes took growing rewrites for appends. An independent tester (a model) found

@@ -11,6 +11,6 @@ State: open
   give it a commit. In a rewritten generation both programs truncate the marker, write a part, and write and close the
   marker; `MarkerThatStaysOpenDelaysItsWriterOnlyOnce` requires the commit for that order. Only the poll differs. It is no
   evidence: a monitor may poll the marker of the correct program, and a rank that does not wait makes no such call.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_part_that_follows_an_existing_marker_is_not_committed`,
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_part_that_follows_an_existing_marker_is_not_committed`,
   expected to fail.
 - **Cost:** None.

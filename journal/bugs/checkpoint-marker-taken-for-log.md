@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The write then looked like an append.
 - **Fix:** Growth from 0 bytes had already been exempted. A declared marker is now complete only after its write or
   release.
-- **Test:** `tests/staging/checkpoint_policy_test.cc`, `MarkerThatIsSeenBeforeItsWriteIsNoLog`, and
-  `tests/staging/declared_marker_test.cc`, `UnwrittenMarkerIsCompleteOnlyOnceItIsReleased`; not run without the fix.
+- **Test:** `tests/unit/staging/checkpoint_policy_test.cc`, `MarkerThatIsSeenBeforeItsWriteIsNoLog`, and
+  `tests/unit/staging/declared_marker_test.cc`, `UnwrittenMarkerIsCompleteOnlyOnceItIsReleased`; not run without the fix.
 - **Cost:** A shell's marker takes two rounds.

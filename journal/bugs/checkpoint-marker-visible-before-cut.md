@@ -10,9 +10,9 @@ State: fixed
   directory (`CompleteMarkers`). The lock lasts until the cut. Where it cannot, the generation is skipped: if a change
   follows a failed round, or a read of a marker that has stayed open. What remains is in
   [checkpoint-long-open-marker-is-overtaken.md](checkpoint-long-open-marker-is-overtaken.md).
-- **Test:** `tests/staging/declared_marker_test.cc`, `ProcessThatPollsTheMarkerDoesNotOvertakeItsCut`;
-  `tests/cluster/test_checkpoint_markers.py::test_process_that_polls_the_marker_does_not_overtake_its_cut`;
-  `tests/cluster/test_checkpoint_limits.py::test_part_that_follows_a_visible_marker_is_not_committed_with_it`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `ProcessThatPollsTheMarkerDoesNotOvertakeItsCut`;
+  `tests/cluster/checkpoint/test_checkpoint_markers.py::test_process_that_polls_the_marker_does_not_overtake_its_cut`;
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_part_that_follows_a_visible_marker_is_not_committed_with_it`.
 - **Cost:** One more broadcast in a marker's round. A marker that stays open delays other changes for 1 s.
 - **Failed attempts:** Two designs were rejected before they were built. Delaying the observer misses the entries that
   the writer's own kernel has cached. Ending the lock at the first close fails for `echo > DONE`, where the shell

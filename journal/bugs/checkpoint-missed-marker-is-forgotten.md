@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** A program that removes its marker first lost its committed generation in 2 of 300 seeds.
 - **Cause:** No scan ran while the marker existed, so the parts seemed to be replaced twice without it.
 - **Fix:** Nodes announce removals, and that of the marker counts like a scan of it.
-- **Test:** `tests/staging/checkpoint_policy_test.cc`, `MarkerThatIsWrittenAndRemovedBetweenTwoScansStillCounts`;
+- **Test:** `tests/unit/staging/checkpoint_policy_test.cc`, `MarkerThatIsWrittenAndRemovedBetweenTwoScansStillCounts`;
   not run without the fix.
 - **Cost:** One message for each removal.

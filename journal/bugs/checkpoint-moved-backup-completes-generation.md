@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The rename of a directory completed every marker below it again.
 - **Fix:** It does not complete a marker that the last cut has if a file outside that directory has been rewritten
   since.
-- **Test:** `tests/staging/declared_marker_test.cc`, `MoveOfAnEarlierGenerationDoesNotCompleteTheNext`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `MoveOfAnEarlierGenerationDoesNotCompleteTheNext`.
 - **Cost:** None.

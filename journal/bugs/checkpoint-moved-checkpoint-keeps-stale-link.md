@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The precopy directory found the checkpoint's link through its own, which a move of the checkpoint alone
   breaks. The link then outlasted the directory until the end of the recovery.
 - **Fix:** The recovery removes the checkpoint's link first.
-- **Test:** `KilledRestartOfAMovedCheckpointCanBeRepeated` in `tests/staging/committed_results_test.cc`.
+- **Test:** `KilledRestartOfAMovedCheckpointCanBeRepeated` in `tests/unit/staging/committed_results_test.cc`.
 - **Cost:** None.

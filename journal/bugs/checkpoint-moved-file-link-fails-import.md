@@ -9,5 +9,5 @@ State: fixed
   import's source.
 - **Fix:** The commit completes the import first, as it does before it replaces a file.
 - **Test:**
-  `tests/cluster/test_checkpoint_limits.py::test_commit_under_a_new_name_does_not_fail_the_restore_of_an_open_file`.
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_commit_under_a_new_name_does_not_fail_the_restore_of_an_open_file`.
 - **Cost:** None.

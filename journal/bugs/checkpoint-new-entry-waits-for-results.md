@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** Only files that the removing node had closed since the latest round counted as new.
 - **Fix:** Each node records the names that it has found free, with the latest round. A removal asks the other nodes
   before it waits, and waits only for later markers.
-- **Test:** `tests/staging/committed_results_test.cc`, `RemovalOfAnEntryThatFollowsTheMarkerDoesNotWait`.
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RemovalOfAnEntryThatFollowsTheMarkerDoesNotWait`.
 - **Cost:** A lookup before each rename or link, and one broadcast for each such removal while results are unsaved.

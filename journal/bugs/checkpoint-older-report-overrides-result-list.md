@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** `update_carried_lines` gave reports precedence over the result list whenever the previous attempt had a
   report path, even if it had fallen back to older reports.
 - **Fix:** Only reports that exist at the path of the previous attempt precede the list.
-- **Test:** `test_older_report_does_not_replace_a_deleted_one` in `tests/cluster/test_resumed_reports.py`.
+- **Test:** `test_older_report_does_not_replace_a_deleted_one` in `tests/cluster/checkpoint/test_resumed_reports.py`.
 - **Cost:** None.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The manifest listed [each omitted file](staging-dead-writer-drops-staged-in-file.md) as possible input.
 - **Fix:** After the first commit, it lists only the paths that the previous manifest lists.
 - **Test:**
-  `tests/cluster/test_checkpoint_restarts.py::test_open_file_brings_back_only_input_that_no_commit_has_removed`.
+  `tests/cluster/checkpoint/test_checkpoint_restarts.py::test_open_file_brings_back_only_input_that_no_commit_has_removed`.
 - **Cost:** None.

@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** The finished job's report still had the line, so `mayfly verify` failed once `.mayfly-partial` was removed.
 - **Cause:** The file is set aside within a directory that is set aside, and `find_unpublished_path` removed one prefix.
 - **Fix:** It removes both.
-- **Test:** `UnpublishedPathTest` in `tests/staging/committed_results_test.cc`.
+- **Test:** `UnpublishedPathTest` in `tests/unit/staging/committed_results_test.cc`.
 - **Cost:** None.

@@ -9,6 +9,6 @@ State: fixed
   entry that it replaces.
 - **Fix:** If the source has unsynced writes or a dead writer, the rename also waits as a removal of the replaced entry
   does.
-- **Test:** `CommitHasAResultThatAnOpenFileReplaces` in `tests/staging/committed_results_test.cc`.
+- **Test:** `CommitHasAResultThatAnOpenFileReplaces` in `tests/unit/staging/committed_results_test.cc`.
 - **Cost:** With a declared marker and a `--stage-out`, a rename can need one more lookup, and a poll of an open
   source's writers.

@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The leader pauses for as long as a round has taken, and counted the round's wait of 1 s for the open
   marker. The marker's next write and its close waited for that pause.
 - **Fix:** The pause leaves that wait out.
-- **Test:** `tests/staging/declared_marker_test.cc`, `MarkerThatStaysOpenDelaysItsWriterOnlyOnce`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `MarkerThatStaysOpenDelaysItsWriterOnlyOnce`.
 - **Cost:** Other changes still wait for up to 1 s after the marker's creation and after its first write.

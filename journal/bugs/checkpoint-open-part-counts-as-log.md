@@ -11,5 +11,5 @@ State: open
 - **Fix:** None. `OnlyTheFirstMarkerWaitsForALog` makes the calls of the test below, and requires the commit.
   The buffered bytes exist only in the program, so no rule can commit them, and waiting for them gives a job with an
   open log no commit at all.
-- **Test:** `tests/staging/declared_marker_test.cc`, `NewPartThatStaysOpenAfterTheMarkerIsNoLog`, expected to fail.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `NewPartThatStaysOpenAfterTheMarkerIsNoLog`, expected to fail.
 - **Cost:** None.

@@ -9,7 +9,7 @@ State: open
   contents.
 - **Fix:** None. The old version beside a new generation is a state that never existed, and the current
   bytes may be half of a part.
-- **Test:** `OpenFileThatHasReplacedACommittedOneBlocksNoInferredCommit` in `tests/staging/checkpoint_order_test.cc`,
+- **Test:** `OpenFileThatHasReplacedACommittedOneBlocksNoInferredCommit` in `tests/unit/staging/checkpoint_order_test.cc`,
   expected to fail.
 - **Cost:** None.
 - **Failed attempts:** The file was committed as a log once it had stayed open for 30 s and across two markers. That

@@ -7,6 +7,6 @@ State: fixed
   lines.
 - **Cause:** The journal rejected the component, and the restart and the job spelled the directory differently.
 - **Fix:** `..` is resolved once, when the transfers are normalized.
-- **Test:** `tests/cluster/test_checkpoint_restarts.py::test_killed_job_resumes_with_unusual_paths`; seen to fail
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_restarts.py::test_killed_job_resumes_with_unusual_paths`; seen to fail
   without the fix.
 - **Cost:** Reports have the resolved path.

@@ -10,7 +10,7 @@ State: fixed
   file out, and a close by the returned node adds it to that generation. Later markers include a file that the
   returned node is writing again.
 - **Test:** `MarkerWaitsForThePartWithoutSiblingsOfAPausedNode`, `NewLogOfAReturnedNodeIsCommittedWithTheNextMarker` and
-  `NewLogOfAnEvictedNodeDoesNotBlockTheLastCommit` in `tests/staging/declared_marker_test.cc`.
+  `NewLogOfAnEvictedNodeDoesNotBlockTheLastCommit` in `tests/unit/staging/declared_marker_test.cc`.
   `NewFileOfADeadNodeIsLeftOutAndBlocksNoLaterMarker` required the file's own generation within 2 s, which is this bug,
   since the inode does not tell a dead node from a paused one. It now allows 32 s for that generation alone.
 - **Cost:** A dead node's new log delays one commit by 30 s. After a longer pause the marker is committed without the

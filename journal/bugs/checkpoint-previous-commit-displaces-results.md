@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** In a nearly full archive, a failed job gives up results that would fit, and exits with 123.
 - **Cause:** Only a commit that found the archive full removed `.mayfly-checkpoint/previous`.
 - **Fix:** A pass over the results that finds it full does so too, also the last one.
-- **Test:** `tests/staging/checkpoint_test.cc`, `PreviousCommitLeavesItsSpaceToAResult`.
+- **Test:** `tests/unit/staging/checkpoint_test.cc`, `PreviousCommitLeavesItsSpaceToAResult`.
 - **Cost:** None.

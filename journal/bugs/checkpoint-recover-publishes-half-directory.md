@@ -7,7 +7,7 @@ State: fixed
 - **Cause:** [The earlier fix](checkpoint-half-directory-is-published.md) applied only to the recovery that a restart
   runs.
 - **Fix:** It applies to every stage-out that is linked to a checkpoint.
-- **Test:** `RecoveryDoesNotPublishAnIndexBeforeItsResult` in `tests/staging/committed_results_test.cc` compares both
+- **Test:** `RecoveryDoesNotPublishAnIndexBeforeItsResult` in `tests/unit/staging/committed_results_test.cc` compares both
   recoveries at each instant.
 - **Cost:** For such a job, `mayfly recover` keeps the uncommitted results of the last two passes in `.mayfly-partial`,
   and names them.

@@ -9,7 +9,7 @@ State: fixed
   one.
 - **Fix:** It does so only if the later one precedes the commit, and otherwise merges them. A file whose name a
   directory has is kept as unpublished, and named.
-- **Test:** `tests/staging/committed_results_test.cc`, `RenamedDirectoryKeepsItsCommittedFilesUntilTheNextCommit` and
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RenamedDirectoryKeepsItsCommittedFilesUntilTheNextCommit` and
   `CommittedResultThatADirectoryHasReplacedIsKept`;
-  `tests/cluster/test_checkpoint_limits.py::test_restart_publishes_a_committed_result_that_has_left_its_path`.
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_restart_publishes_a_committed_result_that_has_left_its_path`.
 - **Cost:** The merged directory has files of both, as one that already exists in the archive does.

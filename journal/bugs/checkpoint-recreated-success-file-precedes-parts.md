@@ -7,6 +7,6 @@ State: fixed
   precopy, the restart published `_SUCCESS` alone (simulated).
 - **Cause:** The recovery took the deleted file's record for a confirmed version that the new precopy had displaced.
 - **Fix:** The first record of a file under a name has `first_version`, and displaces nothing.
-- **Test:** `RestartDoesNotPublishARecreatedSuccessFileBeforeItsPart` in `tests/staging/committed_results_test.cc`; it
+- **Test:** `RestartDoesNotPublishARecreatedSuccessFileBeforeItsPart` in `tests/unit/staging/committed_results_test.cc`; it
   fails without the fix.
 - **Cost:** A new field in the journals.

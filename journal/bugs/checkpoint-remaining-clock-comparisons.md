@@ -12,8 +12,8 @@ State: fixed
   signal's time is on the owner's steady clock, and the leader converts it by the smallest offset of the heartbeats,
   which can only make it later. `REPORT.carried-index` identifies the reports that precede an attempt. The ctime still
   breaks ties among changes whose announcements were lost, and mtimes still select the reports that 0.1.0 left.
-- **Test:** `tests/staging/checkpoint_order_test.cc`, `SuccessorKnowsTheOrderOfTheChangesBeforeIt` and
+- **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `SuccessorKnowsTheOrderOfTheChangesBeforeIt` and
   `ClockOffsetsDoNotReorderAWriteAndTheSignal`;
-  `tests/cluster/test_resumed_reports.py::test_mtimes_do_not_select_the_earlier_reports`.
+  `tests/cluster/checkpoint/test_resumed_reports.py::test_mtimes_do_not_select_the_earlier_reports`.
 - **Cost:** Up to five concurrent messages for an announcement, not one. A start reads the earlier reports beside its
   own.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** An evicted node can still create the copy that it had begun. The commit took the `ENOTEMPTY` of its `rmdir`
   for a file that is not the job's.
 - **Fix:** The commit removes the checkpoint's hidden entries from that directory, and repeats the `rmdir`.
-- **Test:** `CommitRemovesADirectoryInWhichAnEvictedNodeHasLeftACopy` in `tests/staging/committed_results_test.cc`; it
+- **Test:** `CommitRemovesADirectoryInWhichAnEvictedNodeHasLeftACopy` in `tests/unit/staging/committed_results_test.cc`; it
   fails without the fix.
 - **Cost:** None.

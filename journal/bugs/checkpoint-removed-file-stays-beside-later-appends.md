@@ -8,7 +8,7 @@ State: open
 - **Cause:** Since [the fix for incremental checkpoints](checkpoint-removed-part-is-committed-beside-marker.md),
   `MarkerPolicy::amend_cut` keeps a removed file that the marker may need, but still commits appends.
 - **Fix:** None has worked.
-- **Test:** `AppendIsNotCommittedWithoutTheRemovalBeforeIt` in `tests/staging/declared_marker_test.cc`, expected to
+- **Test:** `AppendIsNotCommittedWithoutTheRemovalBeforeIt` in `tests/unit/staging/declared_marker_test.cc`, expected to
   fail.
 - **Cost:** None.
 - **Failed attempts:** Holding back all appends while a removed file stays was built and undone, because it

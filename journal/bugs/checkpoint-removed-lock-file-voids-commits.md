@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The cut waited for that open file, and took its removal for the loss of a part.
 - **Fix:** A file that the generation has written and closed, and has not overwritten since the marker, is committed as
   it was then.
-- **Test:** `tests/staging/declared_marker_test.cc`, `LockFileMayBeRemovedAfterTheMarker`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `LockFileMayBeRemovedAfterTheMarker`.
 - **Cost:** None.

@@ -7,5 +7,5 @@ State: fixed
   archive.
 - **Cause:** A cut stopped waiting for an open part that a scan no longer found.
 - **Fix:** The cut is void if that file has a committed version or a closed sibling.
-- **Test:** `tests/staging/declared_marker_test.cc`, `OpenPartThatIsRemovedEndsNoGeneration`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `OpenPartThatIsRemovedEndsNoGeneration`.
 - **Cost:** None.

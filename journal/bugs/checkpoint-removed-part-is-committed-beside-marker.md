@@ -11,7 +11,7 @@ State: fixed
   older marker too. If the next marker's cut lacks the file and finds the archive full, the removal is committed first.
 - **Test:** `RemovalOfAnEarlierFileIsCommittedWithTheNextMarker`, `RemovalOfAnEarlierFileLeavesNothingUncommitted`,
   `GenerationThatIsRemovedWithItsMarkerLeavesTheCommit` and `ArchiveWithSpaceForTwoGenerationsGetsEach` in
-  `tests/staging/declared_marker_test.cc`. The first replaces `RemovalOfAnEarlierGenerationIsCommitted`, whose calls
+  `tests/unit/staging/declared_marker_test.cc`. The first replaces `RemovalOfAnEarlierGenerationIsCommitted`, whose calls
   were those of this bug.
 - **Cost:** If the marker is rewritten in each generation, a restart also gets the files that the program removed after
   the last one, [beside later appends](checkpoint-removed-file-stays-beside-later-appends.md) to logs. If the archive

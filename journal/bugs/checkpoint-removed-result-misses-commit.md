@@ -9,7 +9,7 @@ State: fixed
   successor's commit named only its own passes.
 - **Fix:** A name is new only if it was free after the markers of a round were complete. Recorded ancestors are looked
   up again. An adopted cut keeps all precopies since the last commit.
-- **Test:** `tests/staging/committed_results_test.cc`, `CommitHasAResultThatIsRewrittenAndThenRemoved`,
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `CommitHasAResultThatIsRewrittenAndThenRemoved`,
   `CommitHasAResultThatIsClosedWhileTheMarkerIsOpen`, `CommitHasARemovedResultWhoseDirectoryAnotherNodeHasMovedIn` and
   `SuccessorCommitsTheRemovedResultsOfAnAdoptedCut`.
 - **Cost:** After a leader's death, a restart can also publish results that were deleted between the last two commits.

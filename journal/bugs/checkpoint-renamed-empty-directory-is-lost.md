@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** `MarkerPolicy::amend_cut` left new directories to the next generation, but committed the removal of old
   ones.
 - **Fix:** A renamed directory keeps its old name until the next marker.
-- **Test:** `EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName` in `tests/staging/declared_marker_test.cc`.
+- **Test:** `EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** None.
 - **Failed attempts:** Keeping all removed directories would have restored a lock that the program takes by `mkdir`.

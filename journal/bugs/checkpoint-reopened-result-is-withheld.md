@@ -7,6 +7,6 @@ State: open
   that names the copy in `.mayfly-partial`. The same holds after a crashed process.
 - **Cause:** The store cannot tell such a descriptor from one whose data was still in a buffer or a mapping.
 - **Fix:** None. Publishing it would also publish a preallocated file whose data was lost in a mapping.
-- **Test:** `RestartPublishesAResultThatADeadNodeHadReopened` in `tests/staging/committed_results_test.cc`, expected to
+- **Test:** `RestartPublishesAResultThatADeadNodeHadReopened` in `tests/unit/staging/committed_results_test.cc`, expected to
   fail.
 - **Cost:** None.

@@ -9,5 +9,5 @@ State: fixed
   was removed.
 - **Fix:** A successful job that leaves nothing to restore removes the list itself. A list that remains is carried,
   except for deleted files: the job starts afresh.
-- **Test:** `tests/cluster/test_resumed_reports.py::test_job_without_a_report_or_a_commit_is_carried_only_if_it_failed`.
+- **Test:** `tests/cluster/checkpoint/test_resumed_reports.py::test_job_without_a_report_or_a_commit_is_carried_only_if_it_failed`.
 - **Cost:** A successful job reads its manifest once more.

@@ -9,7 +9,7 @@ State: fixed
   restored.
 - **Fix:** The manifest names the last report. A job that restores files, or follows a failure without a commit,
   carries that report's lines.
-- **Test:** `tests/cluster/test_resumed_reports.py::test_report_has_the_latest_line_of_every_attempt`,
+- **Test:** `tests/cluster/checkpoint/test_resumed_reports.py::test_report_has_the_latest_line_of_every_attempt`,
   `test_report_has_an_attempt_that_failed_before_its_first_commit` and
   `test_report_has_the_attempts_with_other_report_paths`; seen to fail without the fix.
 - **Cost:** A job that continues a finished one also verifies its results, so moving those away fails `verify`. An

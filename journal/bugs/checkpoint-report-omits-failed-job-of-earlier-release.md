@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** That manifest has no report path, and only a job that restored something looked at its own.
 - **Fix:** A job that restores nothing looks for carried lines there too.
 - **Test:**
-  `tests/cluster/test_resumed_reports.py::test_report_has_a_finished_job_that_has_recorded_no_report_path[False]`;
+  `tests/cluster/checkpoint/test_resumed_reports.py::test_report_has_a_finished_job_that_has_recorded_no_report_path[False]`;
   seen to fail without the fix.
 - **Cost:** None.

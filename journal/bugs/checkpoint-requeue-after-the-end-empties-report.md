@@ -9,6 +9,6 @@ State: open
 - **Fix:** None. `SLURM_RESTART_COUNT` does not show that the emptied commit is of this job: its first attempt may have
   ended before the restore, and the report would then get the previous job's results. No file that outlasts a
   successful job has its Slurm job id.
-- **Test:** `tests/cluster/test_resumed_reports.py::test_requeued_job_that_has_emptied_its_checkpoint_keeps_its_report`,
+- **Test:** `tests/cluster/checkpoint/test_resumed_reports.py::test_requeued_job_that_has_emptied_its_checkpoint_keeps_its_report`,
   an expected failure.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** `SLURM_RESTART_COUNT` made the restart ignore every lock.
 - **Fix:** The lock file names the Slurm job. A requeued job ignores only its own, and one without an owner, as the
   previous release wrote.
-- **Test:** `tests/cluster/test_checkpoint_restarts.py::test_requeued_job_ignores_only_its_own_lock`; seen to fail
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_restarts.py::test_requeued_job_ignores_only_its_own_lock`; seen to fail
   without the fix.
 - **Cost:** The lock file has a second field.

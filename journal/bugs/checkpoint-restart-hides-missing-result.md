@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** The resumed job exited with 0, and nothing mentioned the file (3 of 3 runs).
 - **Cause:** The list was in the precopy directory, which the final stage-out removed.
 - **Fix:** The manifest has the warning too. The last commit refreshes it.
-- **Test:** `tests/staging/committed_results_test.cc`, `RestartAfterAFinalStageOutNamesTheResultThatTheCommitLacks`;
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RestartAfterAFinalStageOutNamesTheResultThatTheCommitLacks`;
   seen to fail without the fix.
 - **Cost:** A new field in the manifest.

@@ -10,5 +10,5 @@ State: open
 - **Fix:** None. Not restoring them would break incremental checkpoints again: up to the failure, a program that prunes
   and one that unlinks a part to rewrite it make the same calls. An exit code does not separate them, since the rewrite
   may raise an exception. The restored state is the one at the marker, and the full archive is reported.
-- **Test:** `tests/cluster/test_archive_faults.py::test_restart_does_not_keep_a_removed_generation`, expected to fail.
+- **Test:** `tests/cluster/staging/test_archive_faults.py::test_restart_does_not_keep_a_removed_generation`, expected to fail.
 - **Cost:** None.

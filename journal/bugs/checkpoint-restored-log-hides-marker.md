@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** Three attempts never got beyond generation 1.
 - **Cause:** The first change of an unknown file did not count as an append.
 - **Fix:** The call that completes a marker waits for a cut; see [checkpoint-cuts.md](../checkpoint-cuts.md).
-- **Test:** `tests/staging/declared_marker_test.cc`, `RestoredLogMayFollowTheLastMarkerOfAFailedJob`; the tester's
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `RestoredLogMayFollowTheLastMarkerOfAFailedJob`; the tester's
   own case failed before the fix and passes after it.
 - **Cost:** Each marker waits for a round.

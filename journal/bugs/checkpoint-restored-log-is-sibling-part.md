@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** With `events.PID` open in each attempt, the job restarts from its first generation for ever.
 - **Cause:** The earlier attempt's log counted as a closed sibling, which made the open log a part.
 - **Fix:** Committed logs are no siblings.
-- **Test:** `tests/staging/declared_marker_test.cc`, `CommittedLogDoesNotMakeItsSiblingAPart`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `CommittedLogDoesNotMakeItsSiblingAPart`.
 - **Cost:** None.

@@ -9,7 +9,7 @@ State: fixed
   (`PreserveResults`), and the leader first saves the closed results. If that fails or takes `--io-timeout`, the cut is
   never committed. A cut that only amends a marker's keeps that marker's results; before, its commit dropped them.
   Without a marker there is no cut; see [checkpoint-inferred-generations.md](checkpoint-inferred-generations.md).
-- **Test:** `tests/staging/committed_results_test.cc`, `RemovalOfAResultAfterTheMarkerWaitsForItsPrecopy` and
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RemovalOfAResultAfterTheMarkerWaitsForItsPrecopy` and
   `GenerationIsSkippedIfThePrecopyOfARemovedResultTimesOut`;
-  `tests/cluster/test_checkpoint_limits.py::test_commit_has_a_result_that_is_deleted_after_the_marker`.
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_commit_has_a_result_that_is_deleted_after_the_marker`.
 - **Cost:** Such a removal waits for the archive. Files elsewhere, and those that the node has written since, do not.

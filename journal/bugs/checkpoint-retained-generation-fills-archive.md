@@ -9,8 +9,8 @@ State: fixed
   keeps](checkpoint-removed-part-is-committed-beside-marker.md).
 - **Fix:** Their manifest entries have the field `retained`. A restart keeps it for unchanged files. Such a file is
   still removed first only if the archive is full and the next marker's cut lacks it.
-- **Test:** `SuccessorOfTheLeaderFreesARemovedGeneration` in `tests/staging/declared_marker_test.cc`;
-  `tests/cluster/test_archive_faults.py::test_restart_frees_a_removed_generation`.
+- **Test:** `SuccessorOfTheLeaderFreesARemovedGeneration` in `tests/unit/staging/declared_marker_test.cc`;
+  `tests/cluster/staging/test_archive_faults.py::test_restart_frees_a_removed_generation`.
 - **Cost:** An optional field, and one more manifest for each generation. A removal that no round has recorded before
   the fault, which takes 200 ms, counts like one that follows the next marker: that commit needs space for three
   generations.

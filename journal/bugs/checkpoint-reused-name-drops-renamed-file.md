@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** `CheckpointScan::make_snapshot` can keep a committed version only under its old path.
 - **Fix:** If that path is taken, the commit gives the archive's copy the new name, through a hard link. In an
   archive without those, the leader copies the file within the archive.
-- **Test:** `OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVersion` in `tests/staging/checkpoint_order_test.cc`.
+- **Test:** `OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVersion` in `tests/unit/staging/checkpoint_order_test.cc`.
 - **Cost:** That copy.
 - **Failed attempts:** The first fix had no copy, so such an archive got no commit until the file was synced. An
   independent tester (a model) found that.

@@ -11,5 +11,5 @@ State: open
   attempts also for missing files, so that `mayfly verify` detects a lost result.
 - **Fix:** None. The exit codes are a regression from [the check of the input](checkpoint-deleted-manifest-restores-removed-input.md).
   It is kept because the bug before it was worse: the revert silently had no effect on such a job.
-- **Test:** `tests/cluster/test_checkpoint_inputs.py::test_report_of_a_reverted_in_place_job_verifies`, expected to fail.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_report_of_a_reverted_in_place_job_verifies`, expected to fail.
 - **Cost:** None.

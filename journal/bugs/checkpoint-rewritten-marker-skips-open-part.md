@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** The generation was committed without it (2 of 2 runs).
 - **Cause:** The second marker made the part count as a log.
 - **Fix:** Not if it has a closed sibling, with or without a declared marker.
-- **Test:** `tests/staging/declared_marker_test.cc`, `RewrittenMarkerStillWaitsForAnOpenSibling`; the tester's own
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `RewrittenMarkerStillWaitsForAnOpenSibling`; the tester's own
   case failed before the fix and passes after it.
 - **Cost:** A log with a closed sibling delays commits for 30 s.

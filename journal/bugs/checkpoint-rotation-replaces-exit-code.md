@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** An attempt at [removed files beside later appends](checkpoint-removed-file-stays-beside-later-appends.md)
   held back all appends while a removed file stayed in the commit.
 - **Fix:** That attempt is undone: a surplus old file does less harm.
-- **Test:** `RemovalOfAnEarlierFileLeavesNothingUncommitted` in `tests/staging/declared_marker_test.cc`.
+- **Test:** `RemovalOfAnEarlierFileLeavesNothingUncommitted` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** The earlier bug is open again.

@@ -8,5 +8,5 @@ State: fixed
   marker.
 - **Fix:** Only sibling markers do. A part that has no committed version is still accepted; see
   [checkpoint-open-part-counts-as-log.md](checkpoint-open-part-counts-as-log.md).
-- **Test:** `tests/staging/declared_marker_test.cc`, `SecondMarkerDoesNotAdmitAnOverwriteOfAnOpenPart`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `SecondMarkerDoesNotAdmitAnOverwriteOfAnOpenPart`.
 - **Cost:** None.

@@ -10,5 +10,5 @@ State: fixed
 - **Cause:** An attempt to fix [torn appends](checkpoint-torn-append-is-committed.md) ended such files at their last
   close.
 - **Fix:** A cut shortens no single file.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_marker_has_all_that_a_dead_writer_has_added_before_it`.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_marker_has_all_that_a_dead_writer_has_added_before_it`.
 - **Cost:** None.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Only the transfers of `mayfly run` had a replaced directory.
 - **Fix:** The command reads the job's plan from the daemons, and inherits the protection if the archive directories
   overlap.
-- **Test:** `test_stage_out_command_keeps_an_appended_result` in `tests/cluster/test_resumed_results.py`; seen to fail
+- **Test:** `test_stage_out_command_keeps_an_appended_result` in `tests/cluster/checkpoint/test_resumed_results.py`; seen to fail
   without the fix.
 - **Cost:** The reply has the whole plan instead of its import directories.

@@ -13,7 +13,7 @@ State: fixed
   it again, or the input is newer than the result, the earlier result is kept in the replaced directory. Timestamps thus
   choose which version has the name, but none is destroyed.
 - **Test:** `test_unchanged_input_does_not_replace_a_result` and
-  `test_input_that_two_attempts_change_keeps_both_versions` in `tests/cluster/test_resumed_results.py`; seen to fail
+  `test_input_that_two_attempts_change_keeps_both_versions` in `tests/cluster/checkpoint/test_resumed_results.py`; seen to fail
   without the fix.
 - **Cost:** Such a job ends with 123. In resumed jobs whose stage-in and stage-out overlap in the store, up to six more
   `stat` calls for each file.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** `CheckpointCutter` kept the file among the [retained ones](checkpoint-retained-generation-fills-archive.md)
   while its version was unchanged.
 - **Fix:** A cut that has the file as a live one ends that.
-- **Test:** `RemovedFileThatALaterMarkerHasAgainIsNotFreed` in `tests/staging/declared_marker_test.cc`.
+- **Test:** `RemovedFileThatALaterMarkerHasAgainIsNotFreed` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** None.

@@ -7,5 +7,5 @@ State: fixed
   within 16 s.
 - **Cause:** A pass counted as complete although it had deferred the copy of a file that keeps changing.
 - **Fix:** The pass that confirms new entries defers no copy.
-- **Test:** `tests/staging/committed_results_test.cc`, `SuccessFileDoesNotPrecedeARewrittenPart`.
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `SuccessFileDoesNotPrecedeARewrittenPart`.
 - **Cost:** With a checkpoint, a result that keeps changing is copied in every pass while other files are being added.

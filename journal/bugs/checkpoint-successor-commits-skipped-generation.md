@@ -7,5 +7,5 @@ State: fixed
   resumes without that result.
 - **Cause:** Only the leader knew that the generation was skipped. Its successor still had the cut.
 - **Fix:** The removal proceeds only once the holders of the plan have revoked the cut.
-- **Test:** `tests/staging/committed_results_test.cc`, `SuccessorDoesNotCommitASkippedGeneration`.
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `SuccessorDoesNotCommitASkippedGeneration`.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A file with unsynced writes kept its committed version.
 - **Fix:** A cut has all written bytes. The call that completes a marker waits for a cut; see
   [checkpoint-cuts.md](../checkpoint-cuts.md).
-- **Test:** `tests/staging/declared_marker_test.cc`, `CommitHasTheSyncedRecordsOfAnOpenLog`; the tester's own case
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `CommitHasTheSyncedRecordsOfAnOpenLog`; the tester's own case
   failed before the fix and passes after it.
 - **Cost:** Open logs are copied with each commit.

@@ -8,6 +8,6 @@ State: open
 - **Cause:** [The check for withheld results](checkpoint-withheld-result-counts-as-success.md) takes a child's close
   for the last one, and only a report line for the same path shows that a result was written again.
 - **Fix:** None. The check stays, because without it a job succeeds that lacks a closed result.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_resumed_job_may_rename_its_temporary_result`, an expected
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_resumed_job_may_rename_its_temporary_result`, an expected
   failure for the kill.
 - **Cost:** None.

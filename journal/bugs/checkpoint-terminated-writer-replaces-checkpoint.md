@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** Exit code 0, despite a declared marker (2 of 2 runs).
 - **Cause:** After a success, every terminated writer counted as having closed its file.
 - **Fix:** Not if its writes may have replaced committed bytes.
-- **Test:** `tests/staging/checkpoint_order_test.cc`, `TerminatedWriterDoesNotReplaceACommittedFileAfterSuccess`;
+- **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `TerminatedWriterDoesNotReplaceACommittedFileAfterSuccess`;
   the tester's own case failed before the fix and passes after it.
 - **Cost:** Such a job exits with 123.

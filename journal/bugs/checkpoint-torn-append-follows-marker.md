@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** `MarkerPolicy::amend_cut` accepted all appends.
 - **Fix:** Once a dead writer has extended a file that is no log, all files keep their sizes in the previous cut until
   the next marker.
-- **Test:** `TornAppendAfterTheLastMarkerIsNotCommitted` in `tests/staging/declared_marker_test.cc`.
+- **Test:** `TornAppendAfterTheLastMarkerIsNotCommitted` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** After a failure, the other files that have grown go to the partial directory too.

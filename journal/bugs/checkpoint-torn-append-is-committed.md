@@ -10,7 +10,7 @@ State: open
 - **Fix:** None is possible. A worker that is killed after its last record makes the same calls, and its program needs
   those bytes beside the marker. Refusing the marker would end all commits. [Appends after the last
   marker](checkpoint-torn-append-follows-marker.md) are no longer committed.
-- **Test:** `CommitOmitsTheAppendsOfAKilledWriter` in `tests/staging/declared_marker_test.cc`, expected to fail.
+- **Test:** `CommitOmitsTheAppendsOfAKilledWriter` in `tests/unit/staging/declared_marker_test.cc`, expected to fail.
 - **Cost:** None.
 - **Failed attempts:** Cuts ended the file before the range that its only handle had written since the last close or
   sync. That [lost records on which the marker relied](checkpoint-shortened-file-loses-records.md), and was reverted.

@@ -9,6 +9,6 @@ State: open
 - **Cause:** The digest alone cannot tell a removed input from an added one. A manifest of 0.1.0 has no `input_digest`,
   so nothing is left out.
 - **Fix:** None. An error would keep an earlier release's checkpoint from being restored.
-- **Test:** `tests/cluster/test_checkpoint_inputs.py::test_removed_input_stays_away_after_a_commit_without_a_listing`,
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_removed_input_stays_away_after_a_commit_without_a_listing`,
   an expected failure. No test has a commit of 0.1.0 with an enclosing stage-in.
 - **Cost:** None.

@@ -7,5 +7,5 @@ State: fixed
   committed.
 - **Cause:** After COMMAND's end, any later cut superseded the commit in progress.
 - **Fix:** Only a cut whose files are all held, and unchanged or cloned, does.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_cut_without_a_clone_does_not_cancel_the_running_commit`.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_cut_without_a_clone_does_not_cancel_the_running_commit`.
 - **Cost:** None.

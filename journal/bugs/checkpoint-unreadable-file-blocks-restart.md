@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** The restart reads those files in the archive.
 - **Fix:** A commit gives each file its owner's read permission. A recovery takes an unreadable file for a different
   one.
-- **Test:** `tests/cluster/test_archive_permissions.py`, `test_unreadable_checkpoint_files_are_restored` and
+- **Test:** `tests/cluster/staging/test_archive_permissions.py`, `test_unreadable_checkpoint_files_are_restored` and
   `test_restart_replaces_an_unreadable_result`.
 - **Cost:** The restored file has that permission too.

@@ -9,8 +9,8 @@ State: fixed
 - **Fix:** A poll reports whether a close has followed all writes of the unreleased handles. The precopy of such a file,
   or of a dead writer's, is recorded as unconfirmed. The job ends with 123 and an unfinished report until a later attempt
   has written the result, or the user has moved or deleted the copy.
-- **Test:** `tests/cluster/test_checkpoint_limits.py::test_resumed_job_publishes_a_closed_result_or_fails` and
-  `tests/cluster/test_resumed_reports.py::test_restart_does_not_publish_open_results`; seen to fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_resumed_job_publishes_a_closed_result_or_fails` and
+  `tests/cluster/checkpoint/test_resumed_reports.py::test_restart_does_not_publish_open_results`; seen to fail without the fix.
 - **Cost:** The job also fails for a log or temporary file that no later attempt writes, if the close of a duplicate
   descriptor had followed its last write. An empty file only gets the warning, because a shell closes a duplicate of
   each redirection. One more field in a writer's report.

@@ -8,8 +8,8 @@ State: fixed
 - **Cause:** `MarkerPolicy::resolve_open_files` takes the abandoned file from `open_parts`, but leaves it in the entries
   of the cut, as for a log.
 - **Fix:** It removes the file from the cut if that was [new](checkpoint-dead-appender-drops-file.md) at the marker.
-- **Test:** `DeclaredMarkerFaultTest.NewFileWhoseNodeDiesAfterTheMarkerIsLeftOut` in `tests/staging`, and
-  `test_new_file_whose_writer_dies_after_the_marker_is_left_out` in `tests/cluster/test_killed_writers.py`.
+- **Test:** `DeclaredMarkerFaultTest.NewFileWhoseNodeDiesAfterTheMarkerIsLeftOut` in `tests/unit/staging`, and
+  `test_new_file_whose_writer_dies_after_the_marker_is_left_out` in `tests/cluster/staging/test_killed_writers.py`.
 - **Cost:** A new log whose writer dies while the cut waits for it is left out too.
 - **Failed attempts:** The first version aborted the leader, because `HeldFiles::update_entries` expected every held path.
   The cluster test passed all the same, since nothing was committed; it now requires the other file.

@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** Reasoned from the source.
 - **Cause:** Appends and allocations waited for the queue, but ignored its error.
 - **Fix:** They return it, as a write does.
-- **Test:** `FailureReachesEveryLaterCallAndMarksTheFile` in `tests/fs/write_behind_test.cc`.
+- **Test:** `FailureReachesEveryLaterCallAndMarksTheFile` in `tests/unit/fs/write_behind_test.cc`.
   It was not run without the fix.
 - **Cost:** None.

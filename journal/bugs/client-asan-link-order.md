@@ -7,6 +7,6 @@ State: open
   `--no-preload` avoids it.
 - **Cause:** The runtime has two sources of options, and such a job replaces `verify_asan_link_order=0` in both.
 - **Fix:** None was attempted: the runtime checks before any constructor of the library runs.
-- **Test:** `tests/cluster/test_preload_platforms.py::test_address_sanitizer_finds_overflow[options_in_both]`, an
+- **Test:** `tests/cluster/preload/test_preload_platforms.py::test_address_sanitizer_finds_overflow[options_in_both]`, an
   expected failure.
 - **Cost:** None.

@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** If the child had closed all descriptors and reused the number.
 - **Cause:** The inherited object still had its number. It came in with [real descriptors](../real-descriptors.md).
 - **Fix:** [The same fork handler](client-c-api-file-open-in-child.md) clears it.
-- **Test:** `ChildOfForkOpensItsOwnFiles` in `tests/client/c_api_main.cc`. It was not run without the fix; the
+- **Test:** `ChildOfForkOpensItsOwnFiles` in `tests/unit/client/c_api_main.cc`. It was not run without the fix; the
   tester's case passes now.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The C API reopened its file by a name of 256 bytes, which the preload library's path walk refused.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `tests/cluster/test_preload.py::test_c_api[preloaded]`. It was not run without the fix; the tester's
+- **Test:** `tests/cluster/preload/test_preload.py::test_c_api[preloaded]`. It was not run without the fix; the tester's
   case passes now.
 - **Cost:** See that entry.

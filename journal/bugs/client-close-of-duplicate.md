@@ -11,7 +11,7 @@ State: fixed
 - **Fix:** During the FLUSH it searches /proc for a writable descriptor or mapping of the file: in the caller, the
   opener, the writers, and their children and process groups as far as those are younger than the handle. Only a
   close that leaves none is confirmed. Any other file of a dead node is partial, whatever COMMAND's exit code is.
-- **Test:** `tests/cluster/test_killed_writers.py::test_close_does_not_hide_a_reference_on_the_lost_node` and
+- **Test:** `tests/cluster/staging/test_killed_writers.py::test_close_does_not_hide_a_reference_on_the_lost_node` and
   `test_last_close_is_confirmed`.
 - **Cost:** Create, write and close of a small file took 1.0 to 1.4 ms in place of 0.8 to 1.1 ms, and 1.5 to 1.9 ms
   in place of 0.8 to 1.4 ms with `O_RDWR` (three alternating runs on a loaded machine).

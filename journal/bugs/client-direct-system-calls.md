@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The kernel had another file open than the library.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `DirectSystemCallsWork` in `tests/preload/transparency_test.cc`. It failed without the fix.
+- **Test:** `DirectSystemCallsWork` in `tests/unit/preload/transparency_test.cc`. It failed without the fix.
 - **Cost:** See that entry.

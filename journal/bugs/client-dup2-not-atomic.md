@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The target was an untracked placeholder for a moment.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `ReplacingADescriptorIsAtomic` in `tests/preload/transparency_test.cc`. It failed without the fix.
+- **Test:** `ReplacingADescriptorIsAtomic` in `tests/unit/preload/transparency_test.cc`. It failed without the fix.
 - **Cost:** See that entry.

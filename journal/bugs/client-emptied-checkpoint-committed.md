@@ -8,6 +8,6 @@ State: fixed
   counted as a sync.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `tests/cluster/test_killed_writers.py::test_only_files_of_killed_writers_are_partial`. Its case is
+- **Test:** `tests/cluster/staging/test_killed_writers.py::test_only_files_of_killed_writers_are_partial`. Its case is
   `emptied_after_lock`.
 - **Cost:** See that entry.

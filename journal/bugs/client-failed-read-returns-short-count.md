@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** The library copies cached blocks first, and requests the rest in pieces. After an error it returned the bytes so far.
   That passes for the end of the file, and the fence had ended before the next call.
 - **Fix:** An error of any piece fails the whole `read`, also in the C API.
-- **Test:** `test_preloaded_read_that_is_fenced_after_its_cached_part_is_not_short` in `tests/cluster/test_page_cache_faults.py`;
+- **Test:** `test_preloaded_read_that_is_fenced_after_its_cached_part_is_not_short` in `tests/cluster/page_cache/test_page_cache_faults.py`;
   seen to fail without the fix.
 - **Cost:** A large `read` no longer returns the part before an unreadable range. Smaller reads still get it.

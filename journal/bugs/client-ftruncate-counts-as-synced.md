@@ -7,7 +7,7 @@ State: fixed
 - **Cause:** A SETATTR reached the store without its handle.
 - **Fix:** It is a modification through that handle, is [announced first](client-half-file-of-dead-node.md), and
   makes its process a writer.
-- **Test:** `UnsyncedWritesTest.TruncateThroughAHandleIsUnsynced` in `tests/metadata/sync_rules_test.cc`; the case
-  `resized` of `tests/cluster/test_killed_writers.py::test_only_files_of_killed_writers_are_partial`, which failed
+- **Test:** `UnsyncedWritesTest.TruncateThroughAHandleIsUnsynced` in `tests/unit/metadata/sync_rules_test.cc`; the case
+  `resized` of `tests/cluster/staging/test_killed_writers.py::test_only_files_of_killed_writers_are_partial`, which failed
   without the fix.
 - **Cost:** Up to two more requests for each `ftruncate` and close.

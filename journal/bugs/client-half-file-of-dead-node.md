@@ -11,8 +11,8 @@ State: fixed
   Every close or `fsync` waits for its report. A create is announced by itself. A close syncs the file only if no
   other handle of the node has unsynced writes; before, one rank's close vouched for its neighbours.
 - **Test:** `LostWriterTest.IsSetForUnsyncedWrites`, `IsSetIfTheNodeDiesDuringATruncatingOpen` and
-  `CloseOfAnotherWriterOnTheNodeDoesNotSyncThem` in `tests/metadata/sync_rules_test.cc`.
-  `tests/cluster/test_killed_writers.py::test_open_file_of_a_lost_node_is_partial` failed without the fix for
+  `CloseOfAnotherWriterOnTheNodeDoesNotSyncThem` in `tests/unit/metadata/sync_rules_test.cc`.
+  `tests/cluster/staging/test_killed_writers.py::test_open_file_of_a_lost_node_is_partial` failed without the fix for
   `unsynced` and `overwrite`.
 - **Cost:** One more replicated request for a small file's close, for the first write to an existing file, and for
   `O_TRUNC`. A write and `fsync` cost up to three, not one. The protocol changes. Times were not measured.

@@ -11,7 +11,7 @@ State: fixed
 - **Fix:** A process that is not known to have written marks the file only by a crash, and one that has inherited
   the descriptor only while stores are unsynced. A download skips the check only for a writer that may be active.
 - **Test:** The cases `synced_mapping`, and with `SIGTERM` `buffered`, in
-  `tests/cluster/test_killed_writers.py`; `test_download_fails_if_a_node_with_an_idle_descriptor_writes` in
-  `tests/cluster/test_s3_files.py`.
+  `tests/cluster/staging/test_killed_writers.py`; `test_download_fails_if_a_node_with_an_idle_descriptor_writes` in
+  `tests/cluster/s3/test_s3_files.py`.
 - **Cost:** The termination of a process that has only buffered its data, or stored into an inherited mapping, goes
   unseen: the mount cannot tell it from an idle one.

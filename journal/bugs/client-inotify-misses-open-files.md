@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The placeholder was replaced by opening the file id, outside its directory.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `tests/cluster/test_preload_inotify.py::test_open_file_raises_events_after_a_change_of_directory`. It
+- **Test:** `tests/cluster/preload/test_preload_inotify.py::test_open_file_raises_events_after_a_change_of_directory`. It
   failed without the fix.
 - **Cost:** See that entry.

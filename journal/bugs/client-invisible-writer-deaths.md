@@ -9,7 +9,7 @@ State: open
 - **Fix:** None: the mount receives the same requests as for an exit. [An earlier attempt](../killed-writers.md) to
   refuse the second kind of writer broke containers that share a daemon.
 - **Test:** `test_file_whose_feeder_was_killed_is_partial` and
-  `test_killed_writer_outside_the_pid_namespace_is_detected` in `tests/cluster/test_killed_writers.py`, both
+  `test_killed_writer_outside_the_pid_namespace_is_detected` in `tests/cluster/staging/test_killed_writers.py`, both
   expected failures.
 - **Cost:** None.
 - **Evidence:** `fs/fuse/dev.c` fills a request's thread with `pid_nr_ns`, which returns 0 for a thread outside the

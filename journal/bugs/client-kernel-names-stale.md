@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The changes and opens bypassed the kernel.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `KernelSeesTheProcesssOwnRename` in `tests/preload/transparency_test.cc`. It failed without the fix.
+- **Test:** `KernelSeesTheProcesssOwnRename` in `tests/unit/preload/transparency_test.cc`. It failed without the fix.
 - **Cost:** See that entry.

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** Such a close reads the caller's mappings. The caller is watched if it has mapped the file and its parent has
   not. Watching every child with a mapping would make [a killed subprocess](client-killed-subprocess-of-mapper.md)
   mark more files, so the death of a child whose parent has a mapping too [stays unseen](client-invisible-writer-deaths.md).
-- **Test:** The cases `mapping_of_child` and `killed_subprocess` in `tests/cluster/test_killed_writers.py`.
+- **Test:** The cases `mapping_of_child` and `killed_subprocess` in `tests/cluster/staging/test_killed_writers.py`.
 - **Cost:** One or two reads of `/proc/PID/maps` when a child closes an `O_RDWR` descriptor. With 900 such files,
   starting a subprocess took 0.25 s instead of 0.08 s, on a loaded machine.

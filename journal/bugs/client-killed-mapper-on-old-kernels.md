@@ -8,7 +8,7 @@ State: open
 - **Cause:** Neither an exit nor `munmap` waits for the writeback there, so /proc is read after the process has been
   reaped or killed.
 - **Fix:** None. [A pidfd](client-killed-mapper-is-reaped-early.md) keeps the exit status only from Linux 6.15.
-- **Test:** `tests/cluster/test_old_kernels.py::test_killed_mapper_is_detected_on_an_old_kernel`, an expected
+- **Test:** `tests/cluster/page_cache/test_old_kernels.py::test_killed_mapper_is_detected_on_an_old_kernel`, an expected
   failure.
 - **Cost:** None.
 - **Failed attempts:** Reasoned and rejected: counting a reaped mapper as killed would fail programs that exit

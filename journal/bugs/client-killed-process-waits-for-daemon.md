@@ -8,7 +8,7 @@ State: open
 - **Cause:** Its descriptors are now the kernel's, whose close waits for the daemon. That wait is what keeps
   [a reaped process's request](client-reaped-request-applied-late.md) from destroying data, which was worse.
 - **Fix:** None yet.
-- **Test:** `tests/cluster/test_preload_faults.py::test_killed_client_of_paused_daemon_exits`, an expected
+- **Test:** `tests/cluster/preload/test_preload_faults.py::test_killed_client_of_paused_daemon_exits`, an expected
   failure.
 - **Cost:** None.
 - **Failed attempts:** See [real-descriptors.md](../real-descriptors.md).

@@ -12,5 +12,5 @@ State: fixed
   daemon reads `PF_FORKNOEXEC` from `/proc/PID/stat`: 1 ms after the close, then at doubling intervals for 16 s, and when
   it finds the child dead. An `execve` ends the record. [One case stays open](client-reaped-subprocess-of-mapper.md).
 - **Test:** `test_killed_subprocess_of_a_mapper_marks_nothing` and `test_killed_subprocess_with_its_own_mapping_is_detected`
-  in `tests/cluster/test_killed_writers.py`.
+  in `tests/cluster/staging/test_killed_writers.py`.
 - **Cost:** One `kcmp` and two reads of `/proc` at a close that leaves a mapping, and 14 more reads for a forked process.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A sole survivor counted the writes of every unevicted node as synced, and the second of two nodes is
   never evicted.
 - **Fix:** It does so only for its own writes.
-- **Test:** `LostWriterTest.IsSetOnASoleSurvivor` in `tests/metadata/sync_rules_test.cc`. The tester's case failed
+- **Test:** `LostWriterTest.IsSetOnASoleSurvivor` in `tests/unit/metadata/sync_rules_test.cc`. The tester's case failed
   without the fix.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The daemon noticed the death of a preloaded process only after it had been reaped.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `tests/cluster/test_killed_writers.py::test_only_files_of_killed_writers_are_partial`. Its cases
+- **Test:** `tests/cluster/staging/test_killed_writers.py::test_only_files_of_killed_writers_are_partial`. Its cases
   `truncated` and `rewritten` had this race.
 - **Cost:** See that entry.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Each buffer takes one of a request's 256 pages, and each request is appended by itself.
 - **Fix:** The library joins the buffers of an append of up to 1 MiB that spans more than 32 pages. This does not
   help without the library.
-- **Test:** `AppendOfManySegmentsIsAtomic` in `tests/preload/fast_path_test.cc`. It passed with the earlier library
+- **Test:** `AppendOfManySegmentsIsAtomic` in `tests/unit/preload/fast_path_test.cc`. It passed with the earlier library
   too, which served its own descriptors through shared memory.
 - **Cost:** One copy of such an append, and an `F_GETFL` for each `writev` of several buffers.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The eviction ended the node's registration, so a file with writable handles was mirrored as having no
   writer.
 - **Fix:** A file with a writable handle on the node is never exported.
-- **Test:** `WritableHandlePreventsExportAfterAnEviction` in `tests/ipc/mirror_test.cc`. It was not run without the
+- **Test:** `WritableHandlePreventsExportAfterAnEviction` in `tests/unit/ipc/mirror_test.cc`. It was not run without the
   fix; the tester's case passes now.
 - **Cost:** None.

@@ -8,5 +8,5 @@ State: fixed
   arguments.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `DirectSystemCallsWork` in `tests/preload/transparency_test.cc`. It failed without the fix.
+- **Test:** `DirectSystemCallsWork` in `tests/unit/preload/transparency_test.cc`. It failed without the fix.
 - **Cost:** See that entry.

@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** The file was staged out as `ok`, without a warning.
 - **Cause:** Any writer's close cleared the marks of evicted writers.
 - **Fix:** An earlier commit lets only a handle that was opened after the death clear them, and keeps a warning.
-- **Test:** `InterruptionTest.SurvivingRankDoesNotClearAnEviction` in `tests/metadata/sync_rules_test.cc`, which
+- **Test:** `InterruptionTest.SurvivingRankDoesNotClearAnEviction` in `tests/unit/metadata/sync_rules_test.cc`, which
   also runs without the rule.
 - **Cost:** None.

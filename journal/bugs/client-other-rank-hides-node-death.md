@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** `CloseTracker` counted only the handles that had modified the file.
 - **Fix:** It counts every writable handle. An open that follows a confirmed close is reported before it returns,
   and a file that a dead node may have had open is partial even if COMMAND succeeds.
-- **Test:** `tests/cluster/test_killed_writers.py::test_close_does_not_hide_a_reference_on_the_lost_node` and
+- **Test:** `tests/cluster/staging/test_killed_writers.py::test_close_does_not_hide_a_reference_on_the_lost_node` and
   `InterruptionTest.UnmodifiedHandleCountsAsOpenUntilItsClose`.
 - **Cost:** The close of an unmodified writable descriptor waits for one message. A result that a dead node had only
   opened for writing is partial.

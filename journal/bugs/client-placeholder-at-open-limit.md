@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The replacement was a second open.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** The replacement is deleted. `DirectSystemCallsWork` in `tests/preload/transparency_test.cc`. It failed
+- **Test:** The replacement is deleted. `DirectSystemCallsWork` in `tests/unit/preload/transparency_test.cc`. It failed
   without the fix.
 - **Cost:** See that entry.

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
 - **Test:** The reopening is deleted.
-  `tests/cluster/test_preload_faults.py::test_daemon_exit_fails_calls_that_need_the_mount`. It passed before too;
+  `tests/cluster/preload/test_preload_faults.py::test_daemon_exit_fails_calls_that_need_the_mount`. It passed before too;
   the tester's case was rerun.
 - **Cost:** See that entry.

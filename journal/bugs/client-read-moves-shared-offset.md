@@ -9,6 +9,6 @@ State: fixed
   after a short transfer.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `ReadAtTheEndDoesNotMoveASharedOffset` in `tests/preload/transparency_test.cc`. It failed without the
+- **Test:** `ReadAtTheEndDoesNotMoveASharedOffset` in `tests/unit/preload/transparency_test.cc`. It failed without the
   fix.
 - **Cost:** See that entry.

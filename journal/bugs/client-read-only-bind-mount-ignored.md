@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The library matched mounts by device, and ignored their options.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `tests/cluster/test_preload.py::test_bind_mounts_and_later_submounts_are_obeyed`. It failed without the
+- **Test:** `tests/cluster/preload/test_preload.py::test_bind_mounts_and_later_submounts_are_obeyed`. It failed without the
   fix.
 - **Cost:** See that entry.

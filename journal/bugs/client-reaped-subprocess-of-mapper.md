@@ -9,7 +9,7 @@ State: open
 - **Cause:** No request shows the `execve`, and a pidfd keeps only the exit status of a reaped process.
 - **Fix:** None.
 - **Test:** The case `late_execve` of `test_killed_subprocess_of_a_mapper_marks_nothing` in
-  `tests/cluster/test_killed_writers.py`, an expected failure. It is a race, so it is not strict.
+  `tests/cluster/staging/test_killed_writers.py`, an expected failure. It is a race, so it is not strict.
 - **Cost:** None.
 - **Failed attempts:** Reasoned and rejected: ignoring a child that has ended without a writeback. A writeback [can follow
   the reaping](client-killed-mapper-is-reaped-early.md), so that would turn this error into a silent loss.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** [The same](client-reaped-request-applied-late.md), for a request that had already started.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `tests/cluster/test_preload_faults.py::test_request_of_a_reaped_client_has_no_effect`. It uses a pause,
+- **Test:** `tests/cluster/preload/test_preload_faults.py::test_request_of_a_reaped_client_has_no_effect`. It uses a pause,
   and failed without the fix. The tester's partition was rerun.
 - **Cost:** See that entry.

@@ -8,6 +8,6 @@ State: fixed
   had locked.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `MappingAnotherDescriptorKeepsARecordLock` in `tests/preload/transparency_test.cc`. It failed without
+- **Test:** `MappingAnotherDescriptorKeepsARecordLock` in `tests/unit/preload/transparency_test.cc`. It failed without
   the fix.
 - **Cost:** See that entry.

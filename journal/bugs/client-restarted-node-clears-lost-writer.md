@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The mark names only the node, so the primary took the new daemon for a paused one that had returned.
 - **Fix:** A node that registers without a record of earlier modifications loses the right to clear its marks. Its
   writers then count as any other node's.
-- **Test:** `LostWriterTest.RestartedNodeLeavesAWarning` in `tests/metadata/sync_rules_test.cc`. The tester's case
+- **Test:** `LostWriterTest.RestartedNodeLeavesAWarning` in `tests/unit/metadata/sync_rules_test.cc`. The tester's case
   failed without the fix.
 - **Cost:** None.

@@ -8,5 +8,5 @@ State: fixed
 - **Fix:** The library brackets the call with an `ioctl` that makes the thread's writes through that handle appends.
   If the page cache would split them, the call fails with `EOPNOTSUPP`. Setting `O_APPEND` for the call was
   rejected: it would misplace a concurrent `pwrite`. This does not help without the library.
-- **Test:** `AppendFlagOfOneCallOverwritesNothing` in `tests/preload/fast_path_test.cc`. It failed without the fix.
+- **Test:** `AppendFlagOfOneCallOverwritesNothing` in `tests/unit/preload/fast_path_test.cc`. It failed without the fix.
 - **Cost:** Two more FUSE requests for each such call.

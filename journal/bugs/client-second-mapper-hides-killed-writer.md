@@ -11,6 +11,6 @@ State: fixed
 - **Fix:** The opener of a writable handle is always a writer. After a writeback, so is every process that holds an
   `O_RDWR` descriptor of the file on that node.
   [A later fix](client-idle-holder-counts-as-writer.md) limits that.
-- **Test:** The cases `first_mapper`, `inherited_mapping` and `buffered` in `tests/cluster/test_killed_writers.py`;
+- **Test:** The cases `first_mapper`, `inherited_mapping` and `buffered` in `tests/cluster/staging/test_killed_writers.py`;
   they fail without the fix.
 - **Cost:** A killed process that had opened a result for writing and changed nothing makes it partial too.

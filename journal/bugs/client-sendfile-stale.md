@@ -8,6 +8,6 @@ State: fixed
   unpublished writes.
 - **Fix:** Every descriptor of a store is refreshed by a `SEEK_END` that fails after its GETATTR, which names the
   handle as that of `read` does.
-- **Test:** `SendfileFromAStreamSeesWritesOfAnotherNode` in `tests/preload/fast_path_test.cc`. It failed without the
+- **Test:** `SendfileFromAStreamSeesWritesOfAnotherNode` in `tests/unit/preload/fast_path_test.cc`. It failed without the
   fix.
 - **Cost:** One FUSE request for each call, and a `statx` for other files. Not measured.

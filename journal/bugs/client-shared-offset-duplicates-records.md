@@ -8,7 +8,7 @@ State: fixed
   after a short transfer.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `ReadersOfOneOffsetGetEachByteOnce` in `tests/preload/transparency_test.cc`. It guards the remaining use
+- **Test:** `ReadersOfOneOffsetGetEachByteOnce` in `tests/unit/preload/transparency_test.cc`. It guards the remaining use
   of the offset, with `O_RDONLY`, and passed before too. `ReadAtTheEndDoesNotMoveASharedOffset` failed without the
   fix.
 - **Cost:** See that entry.

@@ -8,6 +8,6 @@ State: fixed
   not yet written.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `ReadAtTheEndDoesNotMoveASharedOffset` in `tests/preload/transparency_test.cc`. It covers the
+- **Test:** `ReadAtTheEndDoesNotMoveASharedOffset` in `tests/unit/preload/transparency_test.cc`. It covers the
   reservation, and failed without the fix.
 - **Cost:** See that entry.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The shared-memory path had its own copy of the unlock, without the writeback.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `SharedUnlockPublishesStoresIntoAMapping` in `tests/preload/transparency_test.cc`. It failed without the
+- **Test:** `SharedUnlockPublishesStoresIntoAMapping` in `tests/unit/preload/transparency_test.cc`. It failed without the
   fix.
 - **Cost:** See that entry.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Opening the placeholder had a `PATH_MAX` array on the stack.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `FirstCallsOfASignalHandlerNeedLittleStack` in `tests/preload/transparency_test.cc`. It failed without
+- **Test:** `FirstCallsOfASignalHandlerNeedLittleStack` in `tests/unit/preload/transparency_test.cc`. It failed without
   the fix.
 - **Cost:** See that entry.

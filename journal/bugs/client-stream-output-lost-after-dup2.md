@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** stdio writes inside libc, and only descriptors 0 to 2 lost their placeholders.
 - **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
   descriptors](../real-descriptors.md).
-- **Test:** `StreamWritesToTheFileThatReplacesItsDescriptor` in `tests/preload/transparency_test.cc`. It failed
+- **Test:** `StreamWritesToTheFileThatReplacesItsDescriptor` in `tests/unit/preload/transparency_test.cc`. It failed
   without the fix.
 - **Cost:** See that entry.

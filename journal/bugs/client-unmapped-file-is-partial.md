@@ -7,6 +7,6 @@ State: open
   show over 256 descriptors and processes to search.
 - **Cause:** Only the RELEASE shows that no reference remains, and neither `munmap` nor `close` waits for it.
 - **Fix:** None. Counting the file as closed would publish half files.
-- **Test:** `tests/cluster/test_killed_writers.py::test_unmapped_file_is_complete_despite_the_immediate_loss_of_its_node`,
+- **Test:** `tests/cluster/staging/test_killed_writers.py::test_unmapped_file_is_complete_despite_the_immediate_loss_of_its_node`,
   an expected failure.
 - **Cost:** None.

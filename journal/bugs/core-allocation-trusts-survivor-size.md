@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** `extend_file` trusted the cached size, which the sole survivor had measured from the failed write's
   data.
 - **Fix:** The shortcut is removed.
-- **Test:** `AllocationRulesTest.AllocationDoesNotTrustASizeThatASoleSurvivorMeasured` in `tests/fs`.
+- **Test:** `AllocationRulesTest.AllocationDoesNotTrustASizeThatASoleSurvivorMeasured` in `tests/unit/fs`.
 - **Cost:** An allocation within the size takes a request, and sets the mtime.

@@ -9,7 +9,7 @@ State: fixed
   TCP retries for about 15 minutes.
 - **Fix:** An outgoing connection with unacknowledged bytes reads `TCP_INFO` each second, and is closed after
   four checks without any answer from the peer's kernel. The longest call then took 4.3 s.
-- **Test:** `TcpTransportTest.ReplacesAConnectionWhosePacketsAreDropped` in `tests/runtime`. It failed without
+- **Test:** `TcpTransportTest.ReplacesAConnectionWhosePacketsAreDropped` in `tests/unit/runtime`. It failed without
   the fix. The simulator has no TCP, so it cannot have this fault.
 - **Cost:** A timer and one or two system calls a second for each connection in use; not measured.
 - **Failed attempts:** `TCP_USER_TIMEOUT` was only reasoned about: it also closes a connection whose window

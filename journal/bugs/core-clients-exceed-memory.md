@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** What clients hold open was outside every budget.
 - **Fix:** It is charged to the RAM tier, and refused beyond a limit; see
   [client-memory.md](../client-memory.md). The two cases then peaked at 72 MiB and 29 MiB.
-- **Test:** `tests/cluster/test_client_memory.py`. It was not rerun without the fix.
+- **Test:** `tests/cluster/preload/test_client_memory.py`. It was not rerun without the fix.
 - **Cost:** See that file.

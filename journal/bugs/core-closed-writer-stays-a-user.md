@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The eviction listed the writer as a user. The rejoined node left only the lists of files that it still
   had open.
 - **Fix:** It also leaves those of files whose close or create was in flight.
-- **Test:** `OrphansTest.SilentlyDeadNodeDoesNotKeepAFileThatItClosedDuringAnEviction` in `tests/fs`.
+- **Test:** `OrphansTest.SilentlyDeadNodeDoesNotKeepAFileThatItClosedDuringAnEviction` in `tests/unit/fs`.
 - **Cost:** Two requests for each such file at a rejoin.

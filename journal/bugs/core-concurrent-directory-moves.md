@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** 3 of 1,681 moves.
 - **Cause:** All moves of the store queued for one lock.
 - **Fix:** Only moves that could form a cycle conflict; see [metadata-protocol.md](../metadata-protocol.md).
-- **Test:** `ConcurrentMovesTest.CostIsLinearInTheNumberOfMoves` in `tests/metadata`. It was not rerun without
+- **Test:** `ConcurrentMovesTest.CostIsLinearInTheNumberOfMoves` in `tests/unit/metadata`. It was not rerun without
   the fix.
 - **Cost:** Not measured.

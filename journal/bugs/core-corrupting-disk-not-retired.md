@@ -8,6 +8,6 @@ State: fixed
   again.
 - **Fix:** After a checksum mismatch the node writes a page and reads it back. If that differs too, the disk
   has failed. Old blocks that have decayed retire nobody.
-- **Test:** `DiskFaultRuleTest.DiskThatKeepsReturningWrongBytesIsRetired` in `tests/replication`. It failed
+- **Test:** `DiskFaultRuleTest.DiskThatKeepsReturningWrongBytesIsRetired` in `tests/unit/replication`. It failed
   without the fix.
 - **Cost:** A write and a read for each corrupt block.

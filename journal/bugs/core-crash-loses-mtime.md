@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** it also sets the mtime if the writer has unsynced writes of that kind. Setting the mtime drains such
   writers, which then register again before their next write. So a time that follows the last write, as with `cp -p`,
   survives the crash.
-- **Test:** `CrashedOverwriteTest` in `tests/fs/writeback_test.cc`.
+- **Test:** `CrashedOverwriteTest` in `tests/unit/fs/writeback_test.cc`.
 - **Cost:** the mtime is that of the eviction, not of the write. `utime` of a file with such a writer takes one more round
   to the nodes that hold it. The inode record has a new field.

@@ -8,5 +8,5 @@ State: fixed
   reply had told it the file's id.
 - **Fix:** While a create from an ended lease awaits its reply, the node reports every recalled file of that shard
   as in use.
-- **Test:** `PendingCreateTest.FileOutlastsAnUnlinkWhileItsEvictedCreatorAwaitsTheReply` in `tests/fs`.
+- **Test:** `PendingCreateTest.FileOutlastsAnUnlinkWhileItsEvictedCreatorAwaitsTheReply` in `tests/unit/fs`.
 - **Cost:** Unlinked files of that shard are freed after that reply.

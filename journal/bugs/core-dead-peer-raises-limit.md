@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The mean capacity of the peers included evicted ones for good.
 - **Fix:** An evicted or retired peer counts only until no shard is syncing or waiting. The same case admits 241
   MiB, and is re-protected.
-- **Test:** `ReprotectionSpaceTest.CapacityOfADeadNodeAdmitsNoData` in `tests/fs`.
+- **Test:** `ReprotectionSpaceTest.CapacityOfADeadNodeAdmitsNoData` in `tests/unit/fs`.
 - **Cost:** Unequal survivors admit less.

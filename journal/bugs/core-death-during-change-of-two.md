@@ -10,7 +10,7 @@ State: fixed
   vote for one lease duration. That view then has no quorum without the survivor, which serves reads. If the change
   evicts the third member instead, the survivor needs that node's return, as after any pause beside a crash.
 - **Test:** `SoleSurvivorTest.SurvivorOfTwoServesReadsAfterADeathDuringAJoin` and the two tests after it, in
-  `tests/membership`. Not tried on real daemons, where the window is one round trip.
+  `tests/unit/membership`. Not tried on real daemons, where the window is one round trip.
 - **Cost:** A join whose first round fails can take 2.25 s longer. A [retired
   survivor](core-retired-survivor-during-join.md) needed a second fix.
 - **Failed attempts:** Rejected by reasoning: a permanent promise, or a rule that the new node first hears from the

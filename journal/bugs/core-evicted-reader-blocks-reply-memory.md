@@ -9,7 +9,7 @@ State: fixed
   served. Each reply held the server's reply memory until its connection timed out, and was then requested again.
   That pool is first in, first out, so the members' reads and the promotions of the crashed node's shards waited.
 - **Fix:** `ReplicaSet::acquire_reply_memory` refuses a reader that is not a member, for primaries and backups.
-- **Test:** `BackupReadsTest.NeitherCopySendsDataToAnEvictedNode` in `tests/fs`. With six more readers on the
+- **Test:** `BackupReadsTest.NeitherCopySendsDataToAnEvictedNode` in `tests/unit/fs`. With six more readers on the
   faulty node, the cluster test stalled for 57 s in 3 of 6 runs without the fix, and took 10 to 13 s in all 24
   with it.
 - **Cost:** A node that returns from an eviction reads other nodes' data only once it has rejoined.

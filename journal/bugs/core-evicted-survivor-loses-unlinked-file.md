@@ -9,5 +9,5 @@ State: open
   former survivor that is evicted.
 - **Fix:** None was built. The primary would have to keep every unlinked file until that node returns, so a silent death
   would stop all deletions from freeing space.
-- **Test:** `ExpectedFailureTest.FileThatAnEvictedFormerSurvivorOpenedOutlastsAnUnlink` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.FileThatAnEvictedFormerSurvivorOpenedOutlastsAnUnlink` in `tests/unit/fs`.
 - **Cost:** None.

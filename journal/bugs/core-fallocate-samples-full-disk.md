@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** A node without a working disk extrapolates the free space from a random other node, whatever the state
   of that node's disk.
 - **Fix:** It asks up to 8 nodes, until one is neither retired nor has a disk that filled early.
-- **Test:** `DiskFaultRuleTest.RetiredNodeDoesNotAllocateFromTheSpaceOfAFullDisk` in `tests/replication`.
+- **Test:** `DiskFaultRuleTest.RetiredNodeDoesNotAllocateFromTheSpaceOfAFullDisk` in `tests/unit/replication`.
 - **Cost:** The reply to `GetApplicationSpace` has a new field.

@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** A retired node asks a holder for its free space. The query was lost, and the node used the previous
   answer.
 - **Fix:** Only a current answer refuses an allocation. Otherwise the query is repeated.
-- **Test:** `AllocationRuleTest.StaleSampleOfTheFreeSpaceRefusesNothing` in `tests/fs`.
+- **Test:** `AllocationRuleTest.StaleSampleOfTheFreeSpaceRefusesNothing` in `tests/unit/fs`.
 - **Cost:** Such a call waits for an answer, up to `--io-timeout`.

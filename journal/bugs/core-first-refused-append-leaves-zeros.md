@@ -12,6 +12,6 @@ State: fixed
   the reserve is used up too.
   Now [all appends take turns](core-follower-reads-zeros-after-grace-period.md), which ends that case too.
 - **Test:** `FullStoreTest.RefusedAppendLeavesNoZerosBeforeAConcurrentOne` and
-  `ConcurrentAppendsOfOneNodeLeaveNoZeros` in `tests/fs`.
+  `ConcurrentAppendsOfOneNodeLeaveNoZeros` in `tests/unit/fs`.
 - **Cost:** `WriteData` and the reply to `CancelAppend` have a new field. The appends that are in flight at a file's
   first refusal can take reserve space.

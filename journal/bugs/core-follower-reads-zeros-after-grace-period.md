@@ -11,7 +11,7 @@ State: fixed
   had stored nothing at its eviction gets a new range. One that had stored a part keeps its range for the grace
   period, and fails with `EIO` if something else has extended the file beyond it. The readers' wait for evicted
   nodes and `CancelAppend` are gone, and the simulator accepts no hole from any append.
-- **Test:** `tests/fs/appends_test.cc`, and the planted bug `appends_overlap` in the simulator.
+- **Test:** `tests/unit/fs/appends_test.cc`, and the planted bug `appends_overlap` in the simulator.
 - **Cost:** The appends of different nodes to one file take turns. On a loaded machine, 8 nodes made 1,800
   appends of 100 bytes a second instead of 6,700, and 285 of 256 KiB instead of 609; one node is as fast as before.
   An append that crosses a chunk boundary, and is interrupted there, can stall other appenders for 8 s after the

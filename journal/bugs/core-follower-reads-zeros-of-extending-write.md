@@ -9,7 +9,7 @@ State: fixed
   So were the consecutive writes of `--write-behind`.
 - **Fix:** An application's write that extends the file stores its pieces in order, and after a write in flight on
   its node that ends where it begins. Stage-in and S3 uploads still overlap theirs.
-- **Test:** `FollowingTest.ReadShowsNoZerosForTheExtendingWritesOfAnEvictedNode` in `tests/fs`, and the planted bug
+- **Test:** `FollowingTest.ReadShowsNoZerosForTheExtendingWritesOfAnEvictedNode` in `tests/unit/fs`, and the planted bug
   `extending_writes_unordered`.
 - **Cost:** One more round trip for an extending write across a chunk boundary. With `--write-behind`, a file that
   grows sequentially has one write in flight instead of eight.

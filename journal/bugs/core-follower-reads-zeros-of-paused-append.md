@@ -10,5 +10,5 @@ State: fixed
 - **Fix:** A read that finds a hole in an appended file with an evicted writer waits during the grace period, and
   for the writes of a node that has rejoined. The tester's case then showed no zeros in 5 runs. [The fix for longer
   pauses](core-follower-reads-zeros-after-grace-period.md) has replaced this one.
-- **Test:** `AppendTest.PausedAppendGetsANewRange` in `tests/fs`.
+- **Test:** `AppendTest.PausedAppendGetsANewRange` in `tests/unit/fs`.
 - **Cost:** See that fix.

@@ -8,7 +8,7 @@ State: fixed
   byte. Migrations did not count as progress of the wait.
 - **Fix:** While such a node is moving copies away, applications may use its reserve. A write goes on waiting
   while a copy is leaving one of its holders, up to the I/O timeout.
-- **Test:** `DiskFaultRuleTest.FullDiskCausesNoErrorWhileItsShardsMoveSlowly` in `tests/replication`. It
+- **Test:** `DiskFaultRuleTest.FullDiskCausesNoErrorWhileItsShardsMoveSlowly` in `tests/unit/replication`. It
   failed without the fix.
 - **Failed attempts:** at 12 Mbit/s, the migration now [gets the node evicted](core-saturated-link-evicts.md).
   Writes are then slow, but none failed. The tester's script therefore usually ends at its timeout of 170 s, since

@@ -8,6 +8,6 @@ State: fixed
   capacity shrank.
 - **Fix:** A backup with a reduced capacity recalls its grants as soon as they exceed its unused space. The
   peak was then 68 MiB.
-- **Test:** `DiskFaultRuleTest.GrantsDoNotOverfillTheMemoryOfANodeWhoseDiskFills` in `tests/replication`. It
+- **Test:** `DiskFaultRuleTest.GrantsDoNotOverfillTheMemoryOfANodeWhoseDiskFills` in `tests/unit/replication`. It
   failed without the fix.
 - **Cost:** Not measured.

@@ -8,7 +8,7 @@ State: fixed
   admitted.
 - **Fix:** Any overwrite of stored bytes is admitted. Once a third of the store is used, the extents of a
   block that an overwrite has split are merged at once, so it takes no space for good.
-- **Test:** `FullStoreTest.OverwritesThatSplitBlocksSucceedAndTakeNoSpace` in `tests/fs`. It failed without
+- **Test:** `FullStoreTest.OverwritesThatSplitBlocksSucceedAndTakeNoSpace` in `tests/unit/fs`. It failed without
   the fix.
 - **Cost:** In such a store, a background copy, and perhaps a disk read, for each unaligned end of an
   overwrite; not measured.

@@ -7,6 +7,6 @@ State: fixed
   `ENFILE`. 160 idle S3 connections had the same effect.
 - **Cause:** The limit of client memory fell from 1/2 to 1/64 of the RAM tier, below what was already held.
 - **Fix:** That 1/64 is added to what clients took while the store had space.
-- **Test:** `ClientMemoryTest.GuaranteedPartAddsToWhatWasHeldBeforeTheStoreFilled` in `tests/fs`. It failed
+- **Test:** `ClientMemoryTest.GuaranteedPartAddsToWhatWasHeldBeforeTheStoreFilled` in `tests/unit/fs`. It failed
   without the fix.
 - **Cost:** None.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Each member grants and releases shared locks alone, but answered from its own records.
 - **Fix:** Such a test gives `EROFS` unless a lock of this node or an exclusive lock conflicts, or the other daemon
   has exited.
-- **Test:** `SurvivorPosixLocksTest.TestIsRefusedIfItDependsOnTheSharedLocksOfASeparatedPeer` in `tests/fs`.
+- **Test:** `SurvivorPosixLocksTest.TestIsRefusedIfItDependsOnTheSharedLocksOfASeparatedPeer` in `tests/unit/fs`.
 - **Cost:** After a silent death, such a test fails on the last node. That at first [broke
   SQLite](core-last-node-refuses-sqlite-with-journal.md).

@@ -10,5 +10,5 @@ State: fixed
 - **Fix:** A disk no longer affects the lease. While the writes of a failed disk hang, the store stops using
   it, as for a retired node: writers get `ENOSPC` once RAM is full, and reads use the other copy.
 - **Test:** `DiskFaultRuleTest.HungDiskOfOneOfTwoNodesRefusesWritesAndKeepsFilesReadable` in
-  `tests/replication`. It failed without the fix.
+  `tests/unit/replication`. It failed without the fix.
 - **Cost:** Not measured.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Each completed operation reset the one counter of silence.
 - **Fix:** Reads and writes have a counter each, and one operation that is outstanding for 20 s fails the
   disk. Only stalled reads make a read use the other copy. The longest call then took 3.3 s.
-- **Test:** `DiskFaultRuleTest.HungWritesCountWhileReadsComplete` in `tests/replication`. It failed without
+- **Test:** `DiskFaultRuleTest.HungWritesCountWhileReadsComplete` in `tests/unit/replication`. It failed without
   the fix.
 - **Cost:** Not measured.

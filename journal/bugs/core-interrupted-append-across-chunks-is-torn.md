@@ -11,5 +11,5 @@ State: open
   first piece is stored cannot move, so it is kept for the grace period and then cut.
 - **Fix:** None built. Keeping the range would show zeros again. Erasing the first piece needs it to be invisible,
   but a rebuild of the size cannot tell it from another node's acknowledged write.
-- **Test:** `ExpectedFailureTest.AppendAcrossChunksStaysWholeAfterALongPause` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.AppendAcrossChunksStaysWholeAfterALongPause` in `tests/unit/fs`.
 - **Cost:** None.

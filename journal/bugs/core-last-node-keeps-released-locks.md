@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** The node notes which ranges each owner still holds, and uses those in place of its own stored
   locks. It ignores the locks of a daemon that has exited. A pending unlock leaves later local locks alone.
 - **Test:** `SurvivorLocksTest.OwnerLocksAgainWhileItsUnlockIsPending`,
-  `OwnExclusiveLockExcludesUntilItsUnlock` and `LockOfAnExitedPeerDoesNotExclude` in `tests/fs`. All failed
+  `OwnExclusiveLockExcludesUntilItsUnlock` and `LockOfAnExitedPeerDoesNotExclude` in `tests/unit/fs`. All failed
   without the fix.
 - **Cost:** Each unlock of such an owner takes 200 ms, and stays pending until the store recovers.

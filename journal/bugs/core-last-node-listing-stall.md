@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A local batch waited for a commit that needed the dead backup. Only single requests were repeated
   after 2 s.
 - **Fix:** Batches have the same timeout.
-- **Test:** `SoleSurvivorTest.ListingDoesNotWaitForACommitThatNeedsTheDeadPeer` in `tests/fs`. It failed
+- **Test:** `SoleSurvivorTest.ListingDoesNotWaitForACommitThatNeedsTheDeadPeer` in `tests/unit/fs`. It failed
   without the fix.
 - **Cost:** None.

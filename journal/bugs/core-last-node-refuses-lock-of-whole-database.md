@@ -9,5 +9,5 @@ State: open
   database.
 - **Fix:** The lock is granted again once the peer has exited. Beside a silent peer, no fix is possible: separated
   members cannot both grant and test a lock of that byte.
-- **Test:** `ExpectedFailureTest.WholeSqliteDatabaseIsLockedBesideASilentPeer` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.WholeSqliteDatabaseIsLockedBesideASilentPeer` in `tests/unit/fs`.
 - **Cost:** None.

@@ -11,7 +11,7 @@ State: fixed
   byte, and takes no shared lock on it. So in a file with SQLite's header, the last node grants no shared lock on
   that byte, and answers a test of it from its own records.
 - **Test:** `test_sqlite_reads_beside_a_persistent_journal_after_a_silent_death`, and
-  `SurvivorPosixLocksTest.SeparatedMembersAgreeOnTheReservedByteOfAnSqliteDatabase` in `tests/fs`.
+  `SurvivorPosixLocksTest.SeparatedMembersAgreeOnTheReservedByteOfAnSqliteDatabase` in `tests/unit/fs`.
 - **Cost:** On the last node, a shared `fcntl` lock of a whole file reads its first 16 bytes, and gives `EROFS` for
   an SQLite database.
 - **Failed attempts:** Rejected by reasoning: reporting a lock of the silent member. SQLite would then ignore a hot

@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** A reader that locks first, as HDF5 does, failed.
 - **Cause:** Each lock was a mutation.
 - **Fix:** The sole survivor grants shared locks itself; see [last-node.md](../last-node.md).
-- **Test:** `tests/cluster/test_last_node_locks.py`. It was not rerun without the fix.
+- **Test:** `tests/cluster/faults/test_last_node_locks.py`. It was not rerun without the fix.
 - **Cost:** Not measured.

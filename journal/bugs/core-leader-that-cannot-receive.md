@@ -8,6 +8,6 @@ State: fixed
   never learned of.
 - **Fix:** A renewal says whether its sender takes itself for the leader, and another leader does not count
   it. A deposed leader that can receive asks again after the next heartbeat.
-- **Test:** `OneWayPartitionTest` in `tests/membership`, now without its filter. The earlier failures are in
+- **Test:** `OneWayPartitionTest` in `tests/unit/membership`, now without its filter. The earlier failures are in
   [leader-overload.md](../leader-overload.md).
 - **Cost:** A renewal has a new field.

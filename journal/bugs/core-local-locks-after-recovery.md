@@ -10,5 +10,5 @@ State: fixed
 - **Fix:** A stored grant that covers all local ranges ends the mark. A downgrade in a read-only store gives
   `EROFS`. The record has the pid, and the search asks for local locks.
 - **Test:** `SurvivorLocksTest.UpgradedLocalLockSurvivesAnEviction`, `OwnExclusiveLockExcludesUntilItsUnlock`
-  and `SurvivorPosixLocksTest` in `tests/fs`. All failed without the fix.
+  and `SurvivorPosixLocksTest` in `tests/unit/fs`. All failed without the fix.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
   s remain unexplained.
 - **Cause:** Nothing searched for cycles.
 - **Fix:** A probe follows the waits, and one of them gets `EDEADLK`; see [caveats.md](../caveats.md).
-- **Test:** `LockDeadlockTest.OnlyTheWaitThatClosesACycleFails` in `tests/fs`. It was not rerun without the
+- **Test:** `LockDeadlockTest.OnlyTheWaitThatClosesACycleFails` in `tests/unit/fs`. It was not rerun without the
   fix.
 - **Cost:** Not measured.

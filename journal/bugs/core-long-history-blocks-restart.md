@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Applying the first page gave each peer the address of an earlier incarnation, so the next page
   was requested from a dead port.
 - **Fix:** No change is applied before the last page has arrived.
-- **Test:** `ViewLogTest.FetchesALongHistoryWithEarlierAddressesOfItsSource` in `tests/membership`. It failed
+- **Test:** `ViewLogTest.FetchesALongHistoryWithEarlierAddressesOfItsSource` in `tests/unit/membership`. It failed
   without the fix.
 - **Cost:** A failed fetch starts again at its first page.

@@ -8,6 +8,6 @@ State: fixed
   notice also counted as delivered once it had been forwarded, in a message that may be lost.
 - **Fix:** The supervisor repeats the notice, at least every 2 s, until a member with a lease shows the
   eviction or the last voter has it.
-- **Test:** `LastVoterTest.ExitNoticeOutlastsAPauseOfTheLastVoter` in `tests/membership`. It failed while the
+- **Test:** `LastVoterTest.ExitNoticeOutlastsAPauseOfTheLastVoter` in `tests/unit/membership`. It failed while the
   simulated supervisor had the old timeout.
 - **Cost:** None.

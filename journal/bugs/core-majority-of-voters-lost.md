@@ -7,5 +7,5 @@ State: open
   300 ms. With three members, a silent death beside a pause leaves the store read-only.
 - **Cause:** The dead may have decided a view that no survivor knows.
 - **Fix:** None built. It needs two deaths, or a silence that cannot be told from a partition.
-- **Test:** `ExpectedFailureTest.StoreOutlivesThreeOfItsFiveVoters` in `tests/membership`.
+- **Test:** `ExpectedFailureTest.StoreOutlivesThreeOfItsFiveVoters` in `tests/unit/membership`.
 - **Cost:** None.

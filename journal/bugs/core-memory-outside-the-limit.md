@@ -7,6 +7,6 @@ State: open
   budgeted.
 - **Cause:** Neither is charged to the budget in full.
 - **Fix:** None built.
-- **Test:** `FuseChannelTest.ExpectedFailureStalledWritesStayWithinTheChannelsMemory` in `tests/fuse`. The peers'
+- **Test:** `FuseChannelTest.ExpectedFailureStalledWritesStayWithinTheChannelsMemory` in `tests/unit/fuse`. The peers'
   part has none.
 - **Cost:** None.

@@ -9,6 +9,6 @@ State: fixed
   page after the first also counted as superseding its own overlay. No overlay in the simulator or in a
   directed test had a second page.
 - **Fix:** A page supersedes only the earlier overlays.
-- **Test:** `ReprotectionTest.MergeKeepsEveryPageOfALocalOverlay` in `tests/replication`. It failed without
+- **Test:** `ReprotectionTest.MergeKeepsEveryPageOfALocalOverlay` in `tests/unit/replication`. It failed without
   the fix.
 - **Cost:** None.

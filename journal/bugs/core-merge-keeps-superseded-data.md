@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The merge erased superseded data only page by page, in the order of the file ids.
 - **Fix:** A merge that lacks space first erases all data that its remaining pages supersede. [A shard that has
   grown too much](core-merge-without-space.md) still waits.
-- **Test:** `ReprotectionRuleTest.MergeUsesTheSpaceOfDataThatLaterPagesErase` in `tests/replication`.
+- **Test:** `ReprotectionRuleTest.MergeUsesTheSpaceOfDataThatLaterPagesErase` in `tests/unit/replication`.
 - **Cost:** Such a merge transfers its remaining pages twice.

@@ -8,5 +8,5 @@ State: open
 - **Cause:** The returning node must store all that the shard has grown by, and that can exceed its reserve.
 - **Fix:** Only for [data that was deleted meanwhile](core-merge-keeps-superseded-data.md). The rest needs a merge onto
   another node, which was not built; [failed-disks.md](../failed-disks.md) has the rejected options.
-- **Test:** `ExpectedFailureTest.FullNodeTakesOverAfterACrashDuringItsEviction` in `tests/replication`.
+- **Test:** `ExpectedFailureTest.FullNodeTakesOverAfterACrashDuringItsEviction` in `tests/unit/replication`.
 - **Cost:** None.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** The node was still registered as a writer under its ended lease id, so the open sent no mutation.
   Unlike a read, it did not test the lease afterwards.
 - **Fix:** An application's open ends with the same tests of the lease and the fence as a read.
-- **Test:** `LockFenceTest.OpenIsFencedBeforeItsNodeLearnsOfTheEviction` in `tests/fs`.
+- **Test:** `LockFenceTest.OpenIsFencedBeforeItsNodeLearnsOfTheEviction` in `tests/unit/fs`.
 - **Cost:** An open waits while its node has no lease, even if the primary answers.

@@ -8,5 +8,5 @@ State: fixed
   made the read forget that wait and repeat it for the next write.
 - **Fix:** The size below which holes are final lasts until a truncate, not until the end of the hold. [Other
   waits can still add up](core-read-waits-for-consecutive-writes.md).
-- **Test:** `FollowingTest.WaitForAHoleIsRepeatedAfterATruncateButNotAfterAPoll` in `tests/fs`.
+- **Test:** `FollowingTest.WaitForAHoleIsRepeatedAfterATruncateButNotAfterAPoll` in `tests/unit/fs`.
 - **Cost:** None.

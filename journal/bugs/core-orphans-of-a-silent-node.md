@@ -8,7 +8,7 @@ State: open
 - **Cause:** The node may only be paused, and would then lose its open files.
 - **Fix:** None is possible within the store. Up to any moment, the other nodes receive the same messages from a
   dead node as from a paused one, so a rule that frees the file in one case frees it in the other.
-- **Test:** `ExpectedFailureTest.UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace` in `tests/fs`.
-  It also fails `RandomFaultsTest` in `tests/s3` for 3 of 300 seeds, none of which the test runs.
+- **Test:** `ExpectedFailureTest.UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace` in `tests/unit/fs`.
+  It also fails `RandomFaultsTest` in `tests/unit/s3` for 3 of 300 seeds, none of which the test runs.
 - **Cost:** None.
 - **Failed attempts:** Freeing them when space was short [lost temporary files](mount-pause-loses-unlinked-file.md).

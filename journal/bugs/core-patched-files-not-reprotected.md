@@ -9,6 +9,6 @@ State: fixed
   the primary.
 - **Fix:** [Pages carry only visible bytes](core-punched-file-unreadable.md). A read from the disk also no
   longer extracts a shared slot once for each extent.
-- **Test:** `SplitBlocksTest.CopyOfPatchedFilesIsNoLargerThanItsSource` in `tests/replication`. Without the
+- **Test:** `SplitBlocksTest.CopyOfPatchedFilesIsNoLargerThanItsSource` in `tests/unit/replication`. Without the
   fix the store grew from 1.25 MB to 2.44 MB.
 - **Cost:** Not measured.

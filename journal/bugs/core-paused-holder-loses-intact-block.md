@@ -9,6 +9,6 @@ State: fixed
   the only intact copy. Its silence was taken for its death.
 - **Fix:** The returning node offers the block before it frees its copy; see
   [the deferred repairs](core-corrupt-block-delays-reprotection.md).
-- **Test:** `ReadRepairTest.PausedNodeKeepsTheOnlyIntactCopyOfABlock` in `tests/replication`. It failed without the fix.
+- **Test:** `ReadRepairTest.PausedNodeKeepsTheOnlyIntactCopyOfABlock` in `tests/unit/replication`. It failed without the fix.
 - **Cost:** That of the deferred repairs.
 - **Failed attempts:** Making backfill wait for the silent node. After a silent death, the shard kept one copy.

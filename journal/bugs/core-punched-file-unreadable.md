@@ -13,7 +13,7 @@ State: fixed
   visible bytes to buffers of their own (`trim_blocks`). The originals are verified after the copy, and a
   corrupt one gives a corrupt copy. `Endpoint` now fails any request or reply that exceeds a frame with
   `EMSGSIZE`. The simulated network checks the payload and duplicates repeated buffers.
-- **Test:** `SplitBlocksTest.FileWithManyHolesIsReadMergedAndReprotected` in `tests/replication`. It failed
+- **Test:** `SplitBlocksTest.FileWithManyHolesIsReadMergedAndReprotected` in `tests/unit/replication`. It failed
   without the fix. `EndpointTest.RefusesARequestOrReplyThatExceedsOneFrame` was run only with it.
 - **Cost:** A copy and two checksums for each split block of such a read or page; not measured.
 - **Failed attempts:** Sending each buffer once for each frame was only reasoned about. It bounds nothing when

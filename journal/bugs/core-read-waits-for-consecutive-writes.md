@@ -8,5 +8,5 @@ State: open
 - **Cause:** The read shares its wait for the writes in flight with other reads, so it first waits for an earlier
   round, and then also for writes that began after it.
 - **Fix:** None tried. Without the sharing, each reading process would have every writer polled.
-- **Test:** `ExpectedFailureTest.ReadOfAHoleOutlastsConsecutiveSlowWrites` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.ReadOfAHoleOutlastsConsecutiveSlowWrites` in `tests/unit/fs`.
 - **Cost:** None.

@@ -12,5 +12,5 @@ State: fixed
   there an open waits for the lease of a dead peer.
 - **Test:** `SoleSurvivorTest.ReaderInAStoreOfTwoNodesNeedsNoReplication`,
   `LookupDoesNotWaitForTheRegistrationOfAReader` and `LastOfThreeNodesReadsEveryFileWhileItsPeerDiesSilently` in
-  `tests/fs`.
+  `tests/unit/fs`.
 - **Cost:** None.

@@ -9,5 +9,5 @@ State: fixed
   and the write then committed.
 - **Fix:** Every request of a primary names its term, and is never answered from a read-only copy. That also covers
   the test whether a directory is empty.
-- **Test:** `SoleSurvivorTest.RebuiltSizeCoversAWriteThatCommitsAfterTheSurvival` in `tests/fs`.
+- **Test:** `SoleSurvivorTest.RebuiltSizeCoversAWriteThatCommitsAfterTheSurvival` in `tests/unit/fs`.
 - **Cost:** None.

@@ -9,6 +9,6 @@ State: fixed
   retire a node that was a probe behind.
 - **Fix:** A node that could not be retired needs half as many probes. In the same run, all nodes were then ready,
   with two copies of everything, 40 s after the thaw.
-- **Test:** `DiskFaultRuleTest.RecoveryFromAHangOfAllDisksRetiresNoFurtherNode` in `tests/replication`. It failed
+- **Test:** `DiskFaultRuleTest.RecoveryFromAHangOfAllDisksRetiresNoFurtherNode` in `tests/unit/replication`. It failed
   without the fix.
 - **Cost:** The failed disk of one of the last two storage members counts as healthy after 15 good probes, not 30.

@@ -14,5 +14,5 @@ State: open
   to obtain a view, and may not know that it is evicted. A legitimate restart of one of two members needs it too,
   while its rank is still a member. The teardown would have to call both supervisors.
 - **Test:** `test_two_members_are_writable_after_a_partition_with_a_refused_replacement` in
-  `tests/cluster/test_faults_rejoin.py`, an expected failure. It passes without the replacement.
+  `tests/cluster/faults/test_faults_rejoin.py`, an expected failure. It passes without the replacement.
 - **Cost:** none.

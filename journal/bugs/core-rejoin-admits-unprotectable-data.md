@@ -9,5 +9,5 @@ State: open
   other stays far above. Admission tests only the two holders of a shard, so it accepts writes although the sum is too large.
 - **Fix:** None built. Each of three members would have to poll the excess of the others, and subtract it from its free space for
   writes and grants, but not for migrations. That changes admission in every store of three nodes.
-- **Test:** `ExpectedFailureTest.StoreThatFillsAgainAfterARejoinSurvivesACrash` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.StoreThatFillsAgainAfterARejoinSurvivesACrash` in `tests/unit/fs`.
 - **Cost:** None.

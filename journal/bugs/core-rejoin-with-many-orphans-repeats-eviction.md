@@ -8,5 +8,5 @@ State: fixed
   scanned all requests in flight, so the executor missed its lease.
 - **Fix:** A rejoin restores four files of each shard at a time, and a recall scans only the requests to its shard.
   The tester's case then had one eviction and a longest wait of 0.7 s (one run).
-- **Test:** `OrphansTest.RejoinRestoresAFewHoldsOfEachShardAtATime` in `tests/fs`.
+- **Test:** `OrphansTest.RejoinRestoresAFewHoldsOfEachShardAtATime` in `tests/unit/fs`.
 - **Cost:** 8 KiB for each node.

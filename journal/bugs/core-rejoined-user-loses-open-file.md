@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The rejoined node renewed its entry in the list of users before it had a hold. The unlink skipped it as
   a user, since its lease id was current, and did not recall it as a holder.
 - **Fix:** `AddUser` also makes its sender a holder.
-- **Test:** `OrphansTest.OpenFileOutlastsAnUnlinkBeforeItsRejoinedUserHasAHold` in `tests/fs`.
+- **Test:** `OrphansTest.OpenFileOutlastsAnUnlinkBeforeItsRejoinedUserHasAHold` in `tests/unit/fs`.
 - **Cost:** None.

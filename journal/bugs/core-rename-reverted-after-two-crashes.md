@@ -7,6 +7,6 @@ State: open
 - **Cause:** Both copies of the shard with the new name and the decision were lost before the source learned
   the outcome.
 - **Fix:** None is possible: the outcome is lost, and the old name keeps the file reachable.
-- **Test:** `ExpectedFailureTest.VisibleRenameIsNotRevertedByTwoCrashes` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.VisibleRenameIsNotRevertedByTwoCrashes` in `tests/unit/fs`.
   `LostShardTest.FailedRenameLeavesSourceReachable` requires the old name if the rename never reached its target.
 - **Cost:** None.

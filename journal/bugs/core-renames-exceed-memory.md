@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** A rename reserved no space.
 - **Fix:** The target's shard reserves space for a new entry whose name is longer than the old one. Other
   renames still work in a full store.
-- **Test:** `FullStoreTest.RefusesOnlyARenameThatAddsALongerName` in `tests/fs`. It failed without the fix.
+- **Test:** `FullStoreTest.RefusesOnlyARenameThatAddsALongerName` in `tests/unit/fs`. It failed without the fix.
 - **Cost:** Such a rename gives `ENOSPC` in a full store. `LinkEntry` has a new field.

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** A voter answers the renewal of a replaced daemon only with its epoch. A daemon that finds its successor in
   the views logs an error, and sends nothing more. The tester's case then had no further eviction (one run).
 - **Test:** `ReplacedDaemonTest.RenewalsDoNotDisplaceThoseOfTheSuccessor` and
-  `ViewLogTest.DaemonSendsNothingOnceItKnowsOfItsSuccessor` in `tests/membership`.
+  `ViewLogTest.DaemonSendsNothingOnceItKnowsOfItsSuccessor` in `tests/unit/membership`.
 - **Cost:** Every call on the old daemon's mount gives `EIO` after `--io-timeout`. The daemon exits only
   [with the store](operation-replaced-daemon-outlives-store.md).

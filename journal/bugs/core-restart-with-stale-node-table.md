@@ -13,6 +13,6 @@ State: fixed
   exit if that address is on its own host and refuses a connection. The voters keep every reported exit, not only
   the latest.
 - **Test:** `test_restart_replaces_a_member_after_a_restart_that_never_joined`, and
-  `LastVoterTest.RestartReplacesAMemberAfterOneThatProvedNoExitOfIt` in `tests/membership`.
+  `LastVoterTest.RestartReplacesAMemberAfterOneThatProvedNoExitOfIt` in `tests/unit/membership`.
 - **Cost:** One more field in the reply.
 - **Failed attempts:** Binding the old port as the proof took 60 s, because the dead daemon's connections linger.

@@ -10,5 +10,5 @@ State: fixed
 - **Fix:** The view that adds a third member withdraws no copy. The next one does, and has no quorum during an
   abstention.
 - **Test:** `SoleSurvivorTest.RetiredSurvivorServesReadsAfterADeathDuringAJoin` and the test after it, in
-  `tests/membership`. Not tried on real daemons, where the window is one round trip.
+  `tests/unit/membership`. Not tried on real daemons, where the window is one round trip.
 - **Cost:** One more view, and a new field in `ViewChange`.

@@ -8,5 +8,5 @@ State: fixed
   primaries over.
 - **Fix:** A node that is short of space also hands them over if it has more than one and a half times its
   share. Writers wait during handovers.
-- **Test:** `RebalancerTest.RollingRestartKeepsTheCapacity` in `tests/replication`. It failed without the fix.
+- **Test:** `RebalancerTest.RollingRestartKeepsTheCapacity` in `tests/unit/replication`. It failed without the fix.
 - **Cost:** The status shows a few under-replicated shards during those handovers.

@@ -11,7 +11,7 @@ State: open
   fault. Renewals share links and processors with data.
 - **Fix:** None. Pacing the migrations unless the node is full did not prevent the eviction, and was removed
   again.
-- **Test:** `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/replication`.
+- **Test:** `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/unit/replication`.
 - **Cost:** None.
 - **Failed attempts:** At 12 Mbit/s on real daemons. With one migration page in flight for the whole node, 4 of 4 runs
   had an eviction: one flow fills the link's queue. Pausing an urgent migration while peers measure its node, and

@@ -10,5 +10,5 @@ State: open
 - **Fix:** None. The primary [no longer shows what its backup may lack](core-survivor-shows-uncommitted-changes.md).
   Either answer can differ from the backup's, and an error would keep the last node from staging out a file whose
   rename or unlink was in flight.
-- **Test:** `ExpectedFailureTest.TwoSeparatedMembersAgreeOnAnUnacknowledgedName` in `tests/fs`.
+- **Test:** `ExpectedFailureTest.TwoSeparatedMembersAgreeOnAnUnacknowledgedName` in `tests/unit/fs`.
 - **Cost:** None.

@@ -10,7 +10,7 @@ State: fixed
   that it has joined. An append that fails with `ENOSPC` has stored nothing. There are two exceptions, in which
   [the program gets the error](mount-short-count-hides-error.md): an append that an eviction has interrupted, whose prefix
   is unknown, and `O_DIRECT` where the call may pass `fuse_direct_IO`, which turns a short count into `EIO`.
-- **Test:** `tests/cluster/test_short_writes.py::test_count_of_a_refused_append_is_exact`, and
+- **Test:** `tests/cluster/semantics/test_short_writes.py::test_count_of_a_refused_append_is_exact`, and
   `FullStoreTest.RefusedAppendReturnsItsStoredPrefix`.
 - **Cost:** another node's append [could come between the prefix and the rest](core-short-append-tears-record.md), which is fixed.
 - **Rejected:** storing the later pieces from the re-protection reserve, of which each file could then take 1 MiB.

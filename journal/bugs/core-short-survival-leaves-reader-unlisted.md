@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A sole survivor records its readers when the survival ends. A daemon that resumes from a pause can be a
   survivor so briefly that the task which watches for that end misses it.
 - **Fix:** The request that restores a node's holds after a view of two also records its readers.
-- **Test:** `OrphansTest.SurvivorsOpenIsRecordedAtTheLatestWhenAThirdMemberJoins` in `tests/fs`, which switches
+- **Test:** `OrphansTest.SurvivorsOpenIsRecordedAtTheLatestWhenAThirdMemberJoins` in `tests/unit/fs`, which switches
   that task off.
 - **Cost:** None.

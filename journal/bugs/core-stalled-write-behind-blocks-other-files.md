@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** A write waited for memory that only other files could free.
 - **Fix:** A write that finds no memory waits only for its own file. If that has no deferred write, it is stored
   before it returns.
-- **Test:** `WriteBehindTest.WritesToAnUnavailableShardDelayNoOtherWrite` in `tests/fs`.
+- **Test:** `WriteBehindTest.WritesToAnUnavailableShardDelayNoOtherWrite` in `tests/unit/fs`.
 - **Cost:** While the pool is full, such a write takes as long as without `--write-behind`.

@@ -7,5 +7,5 @@ State: open
   stalled writebacks. [Write-behind](core-stalled-write-behind-blocks-other-files.md) is fixed.
 - **Cause:** Their bytes exist only in a pool of the daemon.
 - **Fix:** None built. They would have to move to disk.
-- **Test:** `ExpectedFailureTest.UploadToAnUnavailableShardDelaysNoOtherUpload` in `tests/s3`.
+- **Test:** `ExpectedFailureTest.UploadToAnUnavailableShardDelaysNoOtherUpload` in `tests/unit/s3`.
 - **Cost:** None.

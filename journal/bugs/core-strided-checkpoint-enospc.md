@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The walk over the shards had a constant stride, so chunks at a multiple of the node count had one
   primary.
 - **Fix:** Each round over the primaries, and each over the shards, begins at a hashed position.
-- **Test:** `LayoutTest.ChunksAtAnyPowerOfTwoStrideSpreadOverAllPrimaries` in `tests/placement`. It failed
+- **Test:** `LayoutTest.ChunksAtAnyPowerOfTwoStrideSpreadOverAllPrimaries` in `tests/unit/placement`. It failed
   without the fix.
 - **Cost:** Only aligned runs of chunks are certain to have different primaries.

@@ -9,6 +9,6 @@ State: fixed
   for each buffer in one callback. Backfill had a similar cost, since it inserted the extents one at a time.
 - **Fix:** The move visits only the extents within the buffer's size. Blocks that go into one hole are
   inserted together.
-- **Test:** `StoreTest.SpillOfStridedBytesTakesLinearTime` in `tests/storage`. It failed without
+- **Test:** `StoreTest.SpillOfStridedBytesTakesLinearTime` in `tests/unit/storage`. It failed without
   the fix.
 - **Cost:** None.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** The node's renewals were lost, but its votes kept the leader's lease alive. A sole survivor reads
   without holds, since it assumes that nothing changes.
 - **Fix:** A node is a sole survivor only once the last lease that its votes supported has expired too.
-- **Test:** `SoleSurvivorTest.NodeThatVotesForItsPeersLeaseIsNoSurvivor` in `tests/fs`.
+- **Test:** `SoleSurvivorTest.NodeThatVotesForItsPeersLeaseIsNoSurvivor` in `tests/unit/fs`.
 - **Cost:** Reads on that node wait until the connection is replaced. After the leader's death, reads resume up to
   0.5 s later.

@@ -12,6 +12,6 @@ State: fixed
   The simulator excuses the loss only after the opener's eviction.
 - **Test:** `OrphansTest.FileThatASoleSurvivorOpenedOutlastsAnUnlinkThatWasInFlight`,
   `SoleSurvivorOpensNoOrphanThatOnlyItsPeerHasOpen` and `FormerSurvivorIsAskedUntilItHasRestoredItsHolds` in
-  `tests/fs`.
+  `tests/unit/fs`.
 - **Cost:** With two members, an unlink frees its file in a second mutation. A new message,
   `RestoreHolds`.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** A sole survivor took all missing data for a hole, since nothing changes during a survival. But the read
   had obtained the size before that.
 - **Fix:** That holds only if the whole attempt lies within one survival. Otherwise the read is repeated.
-- **Test:** `SoleSurvivorTest.ReadThatPredatesTheSurvivalShowsNoZerosForTruncatedData` in `tests/fs`.
+- **Test:** `SoleSurvivorTest.ReadThatPredatesTheSurvivalShowsNoZerosForTruncatedData` in `tests/unit/fs`.
 - **Cost:** None.

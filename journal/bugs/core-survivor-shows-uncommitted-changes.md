@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** A primary changes records before the backup answers, and served them when it was left alone.
 - **Fix:** A sole survivor reads its primary copies without the uncommitted mutations. [A narrower
   disagreement](core-separated-members-disagree.md) remains.
-- **Test:** `SoleSurvivorTest.SeparatedPrimaryShowsNoChangeThatItsBackupLacks` in `tests/fs`.
+- **Test:** `SoleSurvivorTest.SeparatedPrimaryShowsNoChangeThatItsBackupLacks` in `tests/unit/fs`.
 - **Cost:** None.

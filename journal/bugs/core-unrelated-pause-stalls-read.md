@@ -8,5 +8,5 @@ State: fixed
   an evicted one, and waited for every node in its grace period.
 - **Fix:** The inode lists its evicted appenders, and a read waits only for those. [A later
   fix](core-follower-reads-zeros-after-grace-period.md) removed the list and the wait.
-- **Test:** `FollowingTest.ReadDoesNotWaitForAPausedNodeThatIsNoWriter` in `tests/fs`.
+- **Test:** `FollowingTest.ReadDoesNotWaitForAPausedNodeThatIsNoWriter` in `tests/unit/fs`.
 - **Cost:** None.

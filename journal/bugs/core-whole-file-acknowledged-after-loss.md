@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Only requests that name their range were checked before a stored reply. This one learns its file
   id from the primary.
 - **Fix:** `find_created_range` gives the range of the file that has the name, and the same check applies.
-- **Test:** `ReadRepairTest.WholeFileWhoseDataAMergeInvalidatedIsNotAcknowledged` in `tests/replication`. It
+- **Test:** `ReadRepairTest.WholeFileWhoseDataAMergeInvalidatedIsNotAcknowledged` in `tests/unit/replication`. It
   failed without the fix.
 - **Cost:** One lookup in a retry.

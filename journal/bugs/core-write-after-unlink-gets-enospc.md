@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** A regression of [the poll of possible survivors](core-survivor-open-file-is-freed.md), which freed the
   file after the unlink had returned.
 - **Fix:** The reply waits for that poll, for up to 1 s.
-- **Test:** `OrphansTest.UnlinkBetweenTwoMembersFreesAClosedFileBeforeItReturns` in `tests/fs`.
+- **Test:** `OrphansTest.UnlinkBetweenTwoMembersFreesAClosedFileBeforeItReturns` in `tests/unit/fs`.
 - **Cost:** With two members, an unlink takes two more round trips.

@@ -9,7 +9,7 @@ State: fixed
   it.
 - **Fix:** While one of two storage members has a syncing backup, its limit is that of three members plus what
   backfill has added since. Writes beyond it wait as long as shards regain their second copy.
-- **Test:** `FullStoreTest.WritesLeaveTheLastTwoNodesSpaceForTheirBackfill` in `tests/fs`. It failed without
+- **Test:** `FullStoreTest.WritesLeaveTheLastTwoNodesSpaceForTheirBackfill` in `tests/unit/fs`. It failed without
   the fix.
 - **Cost:** During that re-protection, writers have only the free space that they had before the crash.
 - **Failed attempts:** Keeping the plain limit of three members had been rejected before, since the backfill

@@ -8,5 +8,5 @@ State: fixed
   own.
 - **Fix:** one thread reads them from the device in order, and a handle stores them one at a time. The requests
   after a failed one fail too.
-- **Test:** `tests/cluster/test_write_calls.py::test_asynchronous_append_keeps_the_order_of_its_requests`.
+- **Test:** `tests/cluster/page_cache/test_write_calls.py::test_asynchronous_append_keeps_the_order_of_its_requests`.
 - **Cost:** the copy of a large append no longer overlaps the reading of the next request; not measured.

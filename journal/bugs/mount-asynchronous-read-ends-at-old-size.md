@@ -9,8 +9,8 @@ State: open
 - **Fix:** partial. The preload library revalidates the file in `io_submit`, and [a `close` updates the
   size](mount-sendfile-and-mappings-are-stale.md). So does [an `fsync`](mount-extension-drops-mapped-stores.md). Open for
   writes before those.
-- **Test:** `tests/cluster/test_page_cache.py::test_asynchronous_read_sees_another_nodes_append`;
-  `tests/cluster/test_fuse_limits.py::test_asynchronous_read_sees_an_unclosed_append` is an expected failure.
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_asynchronous_read_sees_another_nodes_append`;
+  `tests/cluster/semantics/test_fuse_limits.py::test_asynchronous_read_sees_an_unclosed_append` is an expected failure.
 - **Cost:** none.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`: `fuse_direct_IO` returns 0 if `offset >= i_size`, so there is no
   request to fail.

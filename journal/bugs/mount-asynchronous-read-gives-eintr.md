@@ -7,6 +7,6 @@ State: fixed
   correction](../page-cache-correction.md).
 - **Cause:** the daemon could not find the buffer, and assumed that it was mapped.
 - **Fix:** reads of a process with an AIO or `io_uring` ring are never refused.
-- **Test:** `tests/cluster/test_page_cache.py::test_asynchronous_read_succeeds_after_a_writeback`; seen to
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_asynchronous_read_succeeds_after_a_writeback`; seen to
   fail without the fix.
 - **Cost:** as for [io_uring](mount-io-uring-repeats-short-read.md).

@@ -9,5 +9,5 @@ State: open
   waits for the network, for up to `--io-timeout`.
 - **Fix:** None was tried, for lack of time. The last change that bypassed that lock
   [zeroed acknowledged bytes](mount-announced-page-zeroes-writes.md).
-- **Test:** `test_busy_mapping_of_an_isolated_node_shows_no_old_bytes` in `tests/cluster/test_page_cache_faults.py`.
+- **Test:** `test_busy_mapping_of_an_isolated_node_shows_no_old_bytes` in `tests/cluster/page_cache/test_page_cache_faults.py`.
 - **Cost:** None.

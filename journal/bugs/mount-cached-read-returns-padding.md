@@ -9,7 +9,7 @@ State: open
   is unreferenced before it changes the size, but a mapped page never is.
 - **Fix:** none: those kernels cannot map a descriptor that bypasses the page cache, and OPEN does not
   announce a mapping.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; an
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; an
   expected failure in the cached mode, as is `test_follower_reads_no_zeros_while_the_file_is_touched`, which
   passed 6 of 6 runs but has the same race.
 - **Cost:** none.

@@ -14,8 +14,8 @@ State: open
   hides that. A direct `read` gives it only if a written page of a file that its process maps was replaced or
   has no record. The preload library and the C API retry reads, writes and `ftruncate`. Open without them, and for
   the calls that they do not replace: those of stdio, `sendfile`, AIO and `io_uring`.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`, and the tests
-  `test_*_gives_no_eintr` of `tests/cluster/test_hidden_calls.py`. Their cases `fuse` are expected failures. So is
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`, and the tests
+  `test_*_gives_no_eintr` of `tests/cluster/page_cache/test_hidden_calls.py`. Their cases `fuse` are expected failures. So is
   `test_last_page_is_readable_while_two_nodes_truncate`, where the same error becomes `SIGBUS` or a short count.
 - **Cost:** a retried `read` waits, using a processor, for as long as it would have failed.
 - **Evidence:** Linux 6.12, `fs/fuse/dev.c`: `fuse_dev_do_write` rejects `ERESTARTSYS`, so a reply cannot

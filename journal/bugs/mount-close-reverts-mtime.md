@@ -8,5 +8,5 @@ State: fixed
   write or `utime` had followed.
 - **Fix:** applied progress is skipped, overtaken progress advances the time by 1 ns, and setting the mtime
   first polls the writers.
-- **Test:** `tests/fs/writeback_test.cc`, `DelayedProgressTest`; not run without the fix.
+- **Test:** `tests/unit/fs/writeback_test.cc`, `DelayedProgressTest`; not run without the fix.
 - **Cost:** `utime` of a file that other nodes are writing calls each of them.

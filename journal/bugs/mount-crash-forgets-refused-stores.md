@@ -11,7 +11,7 @@ State: fixed
 - **Fix:** The inode lists the nodes with such a writeback. A read of the file returns only once the inode has recorded it,
   and the entry in the shard's index of damaged files then outlasts a truncate and the inode. A mark that times out counts
   as read, because other nodes do not report the reads that precede it.
-- **Test:** `test_removed_file_fails_the_job_after_a_crash_of_its_writers_node` in `tests/cluster/test_damaged_files.py`,
-  and `tests/fs/damage_test.cc`.
+- **Test:** `test_removed_file_fails_the_job_after_a_crash_of_its_writers_node` in `tests/cluster/staging/test_damaged_files.py`,
+  and `tests/unit/fs/damage_test.cc`.
 - **Cost:** One request for the first read of such a file on a node, and one for the sync that returns the error. Inodes and
   `SetAttributes` have new fields.

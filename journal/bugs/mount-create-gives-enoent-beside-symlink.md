@@ -8,5 +8,5 @@ State: open
   regular file, so the daemon answers `ESTALE`. Linux repeats the call only once, and the second `ESTALE` becomes `ENOENT`.
 - **Fix:** None was built. The repeated lookup would have to reserve the absent name on all nodes until its CREATE, which may
   never come.
-- **Test:** `test_create_succeeds_while_a_symlink_comes_and_goes` in `tests/cluster/test_rename_races.py`.
+- **Test:** `test_create_succeeds_while_a_symlink_comes_and_goes` in `tests/cluster/semantics/test_rename_races.py`.
 - **Cost:** None.

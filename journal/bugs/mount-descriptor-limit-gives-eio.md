@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** the daemon held a descriptor of each such file to end its parallel writes.
 - **Fix:** parallel writes and those descriptors are gone.
 - **Test:**
-  `tests/cluster/test_page_cache_faults.py::test_node_opens_more_files_than_its_daemon_has_descriptors`; seen
+  `tests/cluster/page_cache/test_page_cache_faults.py::test_node_opens_more_files_than_its_daemon_has_descriptors`; seen
   to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** an invalidation stops at the first dirty page until its writeback has ended.
 - **Fix:** from Linux 6.5, the daemon finds the ranges without dirty pages with `cachestat`, and drops those first.
 - **Test:** the case `clean` of `test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes` in
-  `tests/cluster/test_page_cache_faults.py`.
+  `tests/cluster/page_cache/test_page_cache_faults.py`.
 - **Cost:** none.

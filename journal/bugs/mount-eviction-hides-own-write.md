@@ -8,7 +8,7 @@ State: fixed
 - **Fix:** from Linux 6.6, writes bypass the page cache. On older kernels, a WRITE that follows a READ of its
   page retrieves that page, and drops it before the reply if it lacks the bytes.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_own_write_is_visible_while_a_scan_evicts_page_records`; it
+  `tests/cluster/page_cache/test_page_cache_races.py::test_own_write_is_visible_while_a_scan_evicts_page_records`; it
   also passed once on 9c08e0b, so it was not seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).
 - **Failed attempts:** keeping the old base after any invalidation, and waiting 20 ms for the page to be

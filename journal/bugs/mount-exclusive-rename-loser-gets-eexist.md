@@ -8,5 +8,5 @@ State: fixed
   entry at the new name without a request.
 - **Fix:** If `/proc` shows the flag, and the two lookups are for the call's old and new name, the second one is answered with
   `ENOENT`. The store then decides. [Equal last components and hidden calls](mount-hidden-renames-have-two-winners.md) remain.
-- **Test:** `test_losers_of_an_exclusive_rename_get_enoent` in `tests/cluster/test_rename_races.py`; seen to fail without the fix.
+- **Test:** `test_losers_of_an_exclusive_rename_get_enoent` in `tests/cluster/semantics/test_rename_races.py`; seen to fail without the fix.
 - **Cost:** None.

@@ -10,7 +10,7 @@ State: fixed
   readable descriptor has raised its kernel's size. A node does not wait while its own resize of the file does, since its
   kernel's size is frozen until that reply; it updates the size afterwards. Nor does it wait for over 5 s.
   [A `write` alone stays open](mount-unsynced-extension-drops-mapped-stores.md).
-- **Test:** `test_stores_into_another_nodes_extension_are_written` in `tests/cluster/test_mapping_updates.py`.
+- **Test:** `test_stores_into_another_nodes_extension_are_written` in `tests/cluster/page_cache/test_mapping_updates.py`.
 - **Cost:** up to one request for a truncate. If another node has the file open, a round of calls as for a `close`, which
   waits for the eviction of a silent node. Pages are compared only if the size has grown. Five workers on three nodes that
   extended and mapped one file, with an `fsync` after every fourth write, wrote 0.5 to 0.6 MB in 5 s instead of 2.1 to 2.4

@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** only a lost deferred `write` makes a file unreadable. A failed writeback fails its writer, the
   stage-out and the job, and its pages are dropped.
 - **Test:**
-  `tests/cluster/test_page_cache_faults.py::test_fenced_writeback_fails_its_writer_and_the_stage_out_only`;
+  `tests/cluster/page_cache/test_page_cache_faults.py::test_fenced_writeback_fails_its_writer_and_the_stage_out_only`;
   seen to fail without the fix. So was
   `test_damaged_files.py::test_failed_writeback_leaves_the_acknowledged_bytes_readable`.
 - **Cost:** a flag in the inode.

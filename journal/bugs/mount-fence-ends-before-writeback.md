@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** all mapped files are written back before a fence ends. Pages that cannot be compared are dropped,
   and `O_WRONLY` handles do not count.
 - **Test:**
-  `tests/cluster/test_page_cache_faults.py::test_fenced_writeback_fails_its_writer_and_the_stage_out_only`;
+  `tests/cluster/page_cache/test_page_cache_faults.py::test_fenced_writeback_fails_its_writer_and_the_stage_out_only`;
   not run without the fix.
 - **Cost:** not measured.

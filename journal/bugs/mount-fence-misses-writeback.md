@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** a writeback is checked against all locks of its file, and of every session that has the file open
   for writing.
 - **Test:**
-  `tests/cluster/test_page_cache_faults.py::test_fenced_writeback_fails_its_writer_and_the_stage_out_only`;
+  `tests/cluster/page_cache/test_page_cache_faults.py::test_fenced_writeback_fails_its_writer_and_the_stage_out_only`;
   seen to fail without the fix.
 - **Cost:** a fence also fails other sessions' writebacks of that file on its node.

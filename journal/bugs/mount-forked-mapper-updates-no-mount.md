@@ -10,6 +10,6 @@ State: fixed
   So does the release of such a handle, without waiting. A mount then compares its pages even if the inode's
   version is unchanged.
 - **Test:** `test_mapping_sees_the_changes_of_a_child_or_a_killed_process` and
-  `test_mapping_sees_stores_between_a_close_and_munmap` in `tests/cluster/test_close_visibility.py`; seen to
+  `test_mapping_sees_stores_between_a_close_and_munmap` in `tests/cluster/semantics/test_close_visibility.py`; seen to
   fail without the fix.
 - **Cost:** a subprocess of a mapper waits for a round of calls if stores have preceded its start. Not measured.

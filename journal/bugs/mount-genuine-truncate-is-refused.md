@@ -11,6 +11,6 @@ State: fixed
 - **Fix:** a refusal starts a revalidation, the i386 numbers are known, and the daemon ignores a `/proc` of
   another PID namespace.
 - **Test:**
-  `tests/cluster/test_write_calls.py::test_io_uring_truncate_to_the_kernels_outdated_size_can_be_repeated`. The
+  `tests/cluster/page_cache/test_write_calls.py::test_io_uring_truncate_to_the_kernels_outdated_size_can_be_repeated`. The
   other two routes have none.
 - **Cost:** none.

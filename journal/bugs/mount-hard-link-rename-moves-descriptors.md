@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** A regression from [the fix for two holders](mount-rename-lock-has-two-holders.md), which gave every such `rename`
   an alias. The kernel moves its entry after a successful RENAME.
 - **Fix:** A file with several links gets no alias while it still has the old name.
-- **Test:** `test_rename_between_hard_links_changes_nothing` in `tests/cluster/test_rename_races.py`; seen to fail without the fix.
+- **Test:** `test_rename_between_hard_links_changes_nothing` in `tests/cluster/semantics/test_rename_races.py`; seen to fail without the fix.
 - **Cost:** Such a file [can have two winners](mount-hidden-renames-have-two-winners.md) if it returns to its old name at once.

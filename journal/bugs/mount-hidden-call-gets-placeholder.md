@@ -10,6 +10,6 @@ State: open
   two lookups cannot be told from those of one `rename`. These calls send no request that the kernel would repeat.
 - **Fix:** None. The aliases stay, since the old bugs were worse: several winners for 15% of the tasks in plain use, and
   `ESTALE` from `mkdir` after the same sequence.
-- **Test:** `test_hidden_path_open_follows_a_failed_call_on_the_old_name` in `tests/cluster/test_rename_races.py`.
+- **Test:** `test_hidden_path_open_follows_a_failed_call_on_the_old_name` in `tests/cluster/semantics/test_rename_races.py`.
 - **Cost:** None.
 - **Failed attempts:** Only reasoned about: a record that expires would make the `rename` depend on a scheduling delay.

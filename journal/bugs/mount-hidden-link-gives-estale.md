@@ -8,5 +8,5 @@ State: open
 - **Cause:** Both attempts of the kernel find a file that is then replaced. The daemon cannot recognize the second attempt of
   the thread id 0, so it answers `ESTALE` again.
 - **Fix:** None was built; the call fails either way.
-- **Test:** `test_hidden_link_of_a_name_that_is_being_replaced_gives_no_estale` in `tests/cluster/test_hidden_calls.py`.
+- **Test:** `test_hidden_link_of_a_name_that_is_being_replaced_gives_no_estale` in `tests/cluster/page_cache/test_hidden_calls.py`.
 - **Cost:** None.

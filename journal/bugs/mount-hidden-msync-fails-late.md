@@ -7,5 +7,5 @@ State: open
 - **Cause:** the call waits for a delayed writeback without a request.
 - **Fix:** none.
 - **Test:** `test_msync_of_an_inherited_mapping_starts_the_timeout_of_its_writeback` in
-  `tests/cluster/test_page_cache_faults.py`, an expected failure.
+  `tests/cluster/page_cache/test_page_cache_faults.py`, an expected failure.
 - **Cost:** none.

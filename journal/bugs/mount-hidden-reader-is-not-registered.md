@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** its requests have thread 0. A task replaces such a `CallingProcess` with that of its awaiter, so the
   open counts as the daemon's own.
 - **Fix:** a task inherits its awaiter's process only if none was bound to it.
-- **Test:** `tests/cluster/test_hidden_calls.py::test_mapping_of_a_hidden_reader_sees_another_nodes_close`;
+- **Test:** `tests/cluster/page_cache/test_hidden_calls.py::test_mapping_of_a_hidden_reader_sees_another_nodes_close`;
   seen to fail without the fix. The pause has no test.
 - **Cost:** none.

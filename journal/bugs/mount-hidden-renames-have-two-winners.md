@@ -11,5 +11,5 @@ State: open
   `RENAME_NOREPLACE`, a loser can get `EEXIST` instead of `ENOENT` if its call is hidden or both last components are equal.
 - **Fix:** None was built. With one record for all of them, another thread's lookups would erase it, and would get
   placeholders during their only repetition of a call.
-- **Test:** `test_one_of_concurrent_hidden_renames_succeeds` in `tests/cluster/test_hidden_calls.py`.
+- **Test:** `test_one_of_concurrent_hidden_renames_succeeds` in `tests/cluster/page_cache/test_hidden_calls.py`.
 - **Cost:** None.

@@ -9,6 +9,6 @@ State: fixed
   position, so `io_uring` continues at the same offset.
 - **Fix:** the direct mode enables asynchronous direct I/O. A reply that may have to lock a mapped page is
   sent from a private thread.
-- **Test:** `tests/cluster/test_page_cache.py::test_io_uring_read_ends_at_the_end_of_the_file`; seen to fail
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_io_uring_read_ends_at_the_end_of_the_file`; seen to fail
   without the fix.
 - **Cost:** such a read into a mapping is [not protected](mount-pinned-pages-dropped.md).

@@ -10,7 +10,7 @@ State: fixed
 - **Fix:** the delay ends once an unlock needs the writeback, or `/proc` shows a thread of the file's openers, writers or
   mappers in an uninterruptible sleep in `close` or in a call on the file. [Hidden calls stay
   open](mount-hidden-msync-fails-late.md).
-- **Test:** `test_call_on_an_isolated_node_starts_the_timeout_of_its_writeback` in `tests/cluster/test_page_cache_faults.py`.
+- **Test:** `test_call_on_an_isolated_node_starts_the_timeout_of_its_writeback` in `tests/cluster/page_cache/test_page_cache_faults.py`.
 - **Cost:** each delayed writeback reads `/proc` four times a second. Such a `close` of another file ends the delay too.
 - **Failed attempts:** reasoned and rejected. Leaving the dirty page cached would serve its old bytes. Replying before the
   bytes are stored needs memory for all dirty pages.

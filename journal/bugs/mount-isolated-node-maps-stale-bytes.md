@@ -8,7 +8,7 @@ State: fixed
 - **Fix:** when its lease expires, a node drops the pages of its open files, and 250 ms later those that are mapped through
   `O_RDWR`. Their next use waits like a `read`.
   [Other cases stay open](mount-paused-node-maps-stale-bytes.md).
-- **Test:** `test_mapping_of_an_isolated_node_waits_for_the_rejoin` in `tests/cluster/test_page_cache_faults.py`, and
+- **Test:** `test_mapping_of_an_isolated_node_waits_for_the_rejoin` in `tests/cluster/page_cache/test_page_cache_faults.py`, and
   `PageCacheTest.ReadOnlyPagesAreDroppedWhenTheLeaseExpires`.
 - **Cost:** on a node that is cut off for longer than `--io-timeout`, mappings and executables of the store raise `SIGBUS`.
   The `EIO` of an `msync` there [can come 35 s later](mount-hidden-msync-fails-late.md).

@@ -12,7 +12,7 @@ State: fixed
   inode lock, which stops writes and removals, holds back the file's other replies, and loads the count until
   the kernel has it. Closed files that have had several names are treated alike, because a count that is
   adopted during a removal is lowered twice.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_link_succeeds_while_the_file_is_reopened`; seen to
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_link_succeeds_while_the_file_is_reopened`; seen to
   fail without the fix. Also
   `test_posix_links.py::test_open_file_can_be_linked_after_a_remote_name_is_removed`.
 - **Cost:** a `statx` for each lookup of an open file, and a private open for a hard-linked one; not measured.

@@ -10,7 +10,7 @@ State: fixed
   with its own copy of the write mutex.
 - **Fix:** A shared lock on byte 0 of a file that starts with LMDB's magic number reserves the file when it is granted.
 - **Test:** `test_process_that_joins_as_the_last_user_leaves_reserves_the_file` in
-  `tests/cluster/test_application_databases.py`; seen to fail without the fix. The tester's load lost none of 2,691 commits.
+  `tests/cluster/applications/test_application_databases.py`; seen to fail without the fix. The tester's load lost none of 2,691 commits.
 - **Cost:** One read for a shared lock on byte 0 alone through `O_RDWR`.
 - **Failed attempts:** The [design](../shared-memory-files.md) knew the gap, and took it for too narrow to matter. Only
   reasoned about: a reservation for every shared lock that follows a refused exclusive one would fail programs that elect a

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** the request is conditional on that directory, and otherwise gives `ESTALE`, so that the kernel repeats the call.
   It does so only once, so the repetition is unconditional. A directory that it may have marked gets a new node id at its next
   lookup. [An old descriptor can still see the mark](mount-moved-directory-keeps-parent.md) after two such races in one call.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_directory_is_listed_after_its_move_beside_a_removal`, and
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_directory_is_listed_after_its_move_beside_a_removal`, and
   `DirectoryNodesTest.DirectoryThatTheKernelHasRemovedOrReplacedGetsAnAlias`.
 - **Cost:** none.

@@ -9,7 +9,7 @@ State: open
   of an `rmdir` or `rename`](mount-moved-directory-is-listed-as-empty.md).
 - **Cause:** the kernel answers both from its dentries, without a request.
 - **Fix:** none.
-- **Test:** `tests/cluster/test_fuse_limits.py::test_parent_follows_another_nodes_move` and
+- **Test:** `tests/cluster/semantics/test_fuse_limits.py::test_parent_follows_another_nodes_move` and
   `test_rename_into_a_directory_that_another_node_has_moved_out`; expected failures. The empty listing has none and was
   never observed: another node must move the directory between the kernel's lookup and its request in both attempts of one
   system call, and a test cannot stop the call at those points.

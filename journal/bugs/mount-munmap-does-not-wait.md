@@ -9,7 +9,7 @@ State: open
   writebacks. That includes `O_WRONLY` and `O_TRUNC`, whose writes a late writeback used to overwrite: without
   `writeback_cache`, `fuse_open` takes no inode lock, contrary to an earlier guess. Open until the writebacks arrive, for an
   S3 `GET` and for reads and writes through a descriptor that was already open.
-- **Test:** `tests/cluster/test_page_cache.py::test_stores_after_the_close_are_visible_after_munmap` and
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_stores_after_the_close_are_visible_after_munmap` and
   `test_write_replaces_the_stores_that_are_visible_after_munmap`, in the guests.
   `test_open_descriptor_has_the_stores_visible_after_munmap` is an expected failure there, and was seen to
   fail on Linux 6.1. Later kernels wait in `munmap`, so they cannot show it.

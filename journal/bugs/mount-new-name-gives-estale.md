@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** the check for two winners of a `rename` also refused the kernel's single retry.
 - **Fix:** it refuses twice only if `/proc` shows a `rename` with another source. That check was
   [later replaced](mount-rename-to-outdated-name-has-two-winners.md).
-- **Test:** `tests/cluster/test_rename_races.py::test_new_name_is_usable_after_a_lookup_of_the_old_one`.
+- **Test:** `tests/cluster/semantics/test_rename_races.py::test_new_name_is_usable_after_a_lookup_of_the_old_one`.
 - **Cost:** where `/proc` hides the call, a `rename` whose target the kernel has cached can have two winners
   without the preload library (not observed).

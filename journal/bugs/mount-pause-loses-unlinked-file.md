@@ -10,7 +10,7 @@ State: fixed
   evicted writer is added when its registration ends. Only the node's answer or its known death removes it. The
   stage-in completes an unlinked file that has users.
 - **Test:** `OrphansTest.OpenFileOutlastsAnUnlinkDuringAPauseUntilItIsClosed` and
-  `OutlastsAPauseOfItsUserInAFullStore` in `tests/fs`, and `test_open_file_outlasts_an_unlink_during_a_pause`. The
+  `OutlastsAPauseOfItsUserInAFullStore` in `tests/unit/fs`, and `test_open_file_outlasts_an_unlink_during_a_pause`. The
   simulator no longer accepts `EIO` for such a file.
 - **Cost:** A node's first read-only open of a file within a second is a replicated mutation, so it also waits for
   the eviction of a failed backup. The files that a silently dead node had open

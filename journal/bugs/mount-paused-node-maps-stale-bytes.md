@@ -12,7 +12,7 @@ State: open
 - **Fix:** none.
 - **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` and the case `dirty` of
   `test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes` in
-  `tests/cluster/test_page_cache_faults.py`, expected failures. The 250 ms have no
+  `tests/cluster/page_cache/test_page_cache_faults.py`, expected failures. The 250 ms have no
   test, since a loaded machine can miss so short a window. Nor has the store of two members, where `monitor_lease` keeps those
   pages deliberately, for the same writeback.
 - **Cost:** none.

@@ -15,7 +15,7 @@ State: open
   the last 4 to 16 MiB of writebacks; before Linux 6.16, a page that is dropped before its writeback arrives
   (seen on 6.1 with a local truncate); and a page that was read again during the transfer lacks the bytes until
   `msync`, an unlock or `close`.
-- **Test:** `tests/cluster/test_posix_pinned_pages.py`. Its expected failures show the open cases:
+- **Test:** `tests/cluster/semantics/test_posix_pinned_pages.py`. Its expected failures show the open cases:
   `test_transfer_survives_large_writebacks`, `test_replaced_page_shows_a_transfer_before_msync` and, before Linux 6.16,
   `test_transfer_survives_changes`.
 - **Cost:** a copy and a comparison of each written page, and up to 16 MiB outside `--memory`. Not measured.

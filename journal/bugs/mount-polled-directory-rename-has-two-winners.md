@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A regression from [the aliases](mount-rename-to-outdated-name-has-two-winners.md). The poller's lookup recorded
   the directory's own node for the new name, and the table preferred that node to the requested alias.
 - **Fix:** A requested alias is always new.
-- **Test:** `DirectoryNodesTest.RequestedAliasIsNewAfterAnotherLookupOfTheEntry` in `tests/fuse`. The tester's script then had
+- **Test:** `DirectoryNodesTest.RequestedAliasIsNewAfterAnotherLookupOfTheEntry` in `tests/unit/fuse`. The tester's script then had
   one winner for each of 1,000 tasks.
 - **Cost:** None.

@@ -8,7 +8,7 @@ State: fixed
   even a `read` of the new bytes did not help.
 - **Cause:** a `read` revalidated such a file only if it ended beyond the size of the last revalidation.
 - **Fix:** it also does so if the inode has changed since.
-- **Test:** `test_read_below_the_old_size_updates_the_size` in `tests/cluster/test_mapping_updates.py`.
+- **Test:** `test_read_below_the_old_size_updates_the_size` in `tests/cluster/page_cache/test_mapping_updates.py`.
 - **Cost:** as in the cached mode, each `read` of a file that another node has open for writing sends a request to its
   primary, which can poll the writers.
   Beside an idle writer, a `pread` of 4 KiB took 126 us instead of 47 in a tester's run, and 90 to 130 instead of 76 to 109 in two

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** from Linux 6.6, `read` bypasses the page cache. [A part stays
   open](mount-cached-read-returns-padding.md) on older kernels. The promise checker now accepts zeros only
   beside a write that failed or may have been evicted.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; it
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; it
   also passed once on 9c08e0b, so it was not seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

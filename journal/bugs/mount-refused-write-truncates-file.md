@@ -10,9 +10,9 @@ State: fixed
 - **Fix:** unless `/proc` shows `ftruncate`, the daemon skips a truncate from a write call, one to the kernel's
   size, and a handle's first one below the end of a failed WRITE (not tested under Yama). It replies `EINTR` if
   the file has another size.
-- **Test:** `tests/cluster/test_page_cache_faults.py::test_refused_write_truncates_nothing`, and
-  `tests/cluster/test_write_calls.py::test_write_from_an_invalid_buffer_truncates_nothing`; for a
-  hidden call, `tests/cluster/test_hidden_calls.py::test_hidden_write_from_an_invalid_buffer_truncates_nothing`.
+- **Test:** `tests/cluster/page_cache/test_page_cache_faults.py::test_refused_write_truncates_nothing`, and
+  `tests/cluster/page_cache/test_write_calls.py::test_write_from_an_invalid_buffer_truncates_nothing`; for a
+  hidden call, `tests/cluster/page_cache/test_hidden_calls.py::test_hidden_write_from_an_invalid_buffer_truncates_nothing`.
 - **Cost:** one inspection for each `ftruncate`. An `IORING_OP_FTRUNCATE` or a hidden `ftruncate` to the
   kernel's outdated size [gives `EINTR`](mount-calls-give-eintr-without-signal.md) until the daemon has updated that
   size. It does so at once, under the inode lock, because the kernel ignores a size during each retry. The test of

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** a close updates no evicted node, and only files without an `O_RDWR` descriptor are polled.
 - **Fix:** a node revalidates each open file when it has restored its hold. Until then its mappings are stale: a
   process reads them without a request, even while its daemon is paused.
-- **Test:** `tests/cluster/test_page_cache_faults.py::test_mapping_sees_a_close_during_its_nodes_eviction`; seen
+- **Test:** `tests/cluster/page_cache/test_page_cache_faults.py::test_mapping_sees_a_close_during_its_nodes_eviction`; seen
   to fail without the fix.
 - **Cost:** a comparison of the mapped pages at each rejoin.

@@ -8,6 +8,6 @@ State: fixed
   waited for READs behind them.
 - **Fix:** RELEASE never waits for an invalidation; OPEN does.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_reads_continue_while_a_process_with_many_open_files_exits`;
+  `tests/cluster/page_cache/test_page_cache_races.py::test_reads_continue_while_a_process_with_many_open_files_exits`;
   not run without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

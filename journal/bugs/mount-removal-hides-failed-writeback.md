@@ -11,6 +11,6 @@ State: fixed
   error, and `mayfly run` fails for it. Reads still return the acknowledged bytes, and the copy is staged out.
   [The inode now has that record](mount-crash-forgets-refused-stores.md).
 - **Test:**
-  `tests/cluster/test_damaged_files.py::test_removed_file_fails_the_job_if_no_sync_has_returned_its_error`; seen
+  `tests/cluster/staging/test_damaged_files.py::test_removed_file_fails_the_job_if_no_sync_has_returned_its_error`; seen
   to fail without the fix.
 - **Cost:** a job also fails if its program has handled the error of `close` alone, and has read the file.

@@ -9,6 +9,6 @@ State: fixed
 - **Fix:** a lookup fails with `ESTALE` if the thread's previous request found the same file under a name that
   it has lost since. The kernel then repeats the call. That check was
   [later replaced](mount-rename-to-outdated-name-has-two-winners.md).
-- **Test:** `tests/cluster/test_rename_races.py::test_one_of_concurrent_equal_renames_succeeds`; seen to
+- **Test:** `tests/cluster/semantics/test_rename_races.py::test_one_of_concurrent_equal_renames_succeeds`; seen to
   fail without the fix.
 - **Cost:** not measured. Threads outside the daemon's PID namespace are [not covered](mount-hidden-renames-have-two-winners.md).

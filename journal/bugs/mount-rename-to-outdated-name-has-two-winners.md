@@ -12,7 +12,7 @@ State: fixed
   The kernel then sees two inodes and sends the RENAME, which the store decides by names. That is right for either name of
   the call, so the guess is deleted. Where `/proc` hides the call, another call can get such a placeholder; its next request
   gives `ESTALE`, and the kernel repeats it.
-- **Test:** `test_one_of_concurrent_renames_to_an_outdated_name_succeeds` in `tests/cluster/test_rename_races.py`. All four
+- **Test:** `test_one_of_concurrent_renames_to_an_outdated_name_succeeds` in `tests/cluster/semantics/test_rename_races.py`. All four
   cases failed without the fix.
 - **Cost:** Under Yama, an `O_PATH` open that directly follows a failed call on the file's old name can get a placeholder,
   whose `fstat` gives `ESTALE`: [an open bug](mount-hidden-call-gets-placeholder.md).

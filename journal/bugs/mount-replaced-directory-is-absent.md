@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The kernel repeats a call once after `ESTALE`, and the daemon pins what the repeated lookup finds. A
   directory has no handle that keeps it, and `OPENDIR` and `SETATTR` did not use the pinned attributes.
 - **Fix:** Both do. The call then counts as having preceded the replacement, which needs an empty directory.
-- **Test:** `tests/cluster/test_posix_namespace.py::test_directory_is_never_absent_while_rename_replaces_it`.
+- **Test:** `tests/cluster/semantics/test_posix_namespace.py::test_directory_is_never_absent_while_rename_replaces_it`.
 - **Cost:** None.

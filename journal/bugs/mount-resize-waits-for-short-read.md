@@ -9,6 +9,6 @@ State: fixed
   has got that page.
 - **Fix:** after 200 ms beside a local resize, the READ returns its short page, or `EINTR` if it may serve a
   `read`.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_page_reads_succeed_while_two_nodes_change_the_size`;
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_page_reads_succeed_while_two_nodes_change_the_size`;
   seen to fail without the fix.
 - **Cost:** `sendfile` and mappings can show padding in that race.

@@ -9,6 +9,6 @@ State: open
 - **Fix:** partial. A stream records the hash of each name that it returns, and a new listing omits those before
   the offset. Open for a stream whose record the node has dropped for lack of spare client memory, and for an
   offset from another stream.
-- **Test:** `tests/cluster/test_posix_namespace.py::test_seekdir_resumes_a_listing`;
+- **Test:** `tests/cluster/semantics/test_posix_namespace.py::test_seekdir_resumes_a_listing`;
   `DirectoryStreamTest.SeekFailsIfEarlierEntriesHaveChangedAndNoMemoryIsSpare` has the open case as an expected failure.
 - **Cost:** 17 bytes for each slot of a hash table of the listed names, until the directory is closed.

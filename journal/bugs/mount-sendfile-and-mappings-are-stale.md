@@ -12,8 +12,8 @@ State: open
   ends. Open: an `fsync` or a `truncate` by path sends [one only for an extension](mount-extension-drops-mapped-stores.md), and a `munmap` after the `close` does not
   wait for it.
   Where `/proc` hides its buffer, a direct `read` does not revalidate a file that is mapped through `O_RDWR`.
-- **Test:** `tests/cluster/test_close_visibility.py`;
-  `tests/cluster/test_fuse_limits.py::test_mapping_sees_another_nodes_fsync` is an expected failure.
+- **Test:** `tests/cluster/semantics/test_close_visibility.py`;
+  `tests/cluster/semantics/test_fuse_limits.py::test_mapping_sees_another_nodes_fsync` is an expected failure.
 - **Cost:** none if no other node has the file open, except in a store of two nodes, which lists no readers.
   Otherwise a round of calls, a poll of the writers, and a comparison of all pages that are mapped with
   `O_RDWR`, 170 ms for 128 MiB in a tester's run. The call waits for the eviction of a silent reader.

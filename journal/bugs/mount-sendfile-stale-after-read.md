@@ -7,6 +7,6 @@ State: fixed
   correction](../page-cache-correction.md).
 - **Cause:** a direct read did not revalidate.
 - **Fix:** it does if the file has pages or has grown.
-- **Test:** `tests/cluster/test_page_cache.py::test_sendfile_is_as_current_as_the_preceding_read`; seen to
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_sendfile_is_as_current_as_the_preceding_read`; seen to
   fail without the fix.
 - **Cost:** not measured.

@@ -10,7 +10,7 @@ State: open
 - **Fix:** partial. While a node has a shared `flock` lock through `O_RDWR`, a writeback fails with `EIO` if another
   writer has changed one of its bytes since the page was read. Open: two concurrent writebacks can each compare
   before the other's write. That needs a conditional write at the chunk's primary, which was not tried.
-- **Test:** `tests/cluster/test_shared_memory.py`; its conflicts were seen to go unnoticed without the fix. The case
+- **Test:** `tests/cluster/page_cache/test_shared_memory.py`; its conflicts were seen to go unnoticed without the fix. The case
   `concurrent` of `test_one_of_two_conflicting_increments_fails` is an expected failure.
 - **Cost:** two nodes that store equal bytes get the error too.
 - **Failed attempts:** a lock across nodes around each such writeback detected concurrent ones too, and was removed.

@@ -9,5 +9,5 @@ State: fixed
   writes for its remaining requests.
 - **Fix:** it reads the buffers with `process_vm_readv`, which respects them, and checks that each remaining
   request belongs to the same call.
-- **Test:** `tests/cluster/test_write_calls.py::test_writes_after_a_short_append_are_stored`.
+- **Test:** `tests/cluster/page_cache/test_write_calls.py::test_writes_after_a_short_append_are_stored`.
 - **Cost:** one inspection for each further request of an append.

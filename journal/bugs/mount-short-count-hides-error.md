@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** `HiddenWriteErrors` keeps the error if the request may have stored bytes. That of an append fails the
   handle's next `write`, and also the next one of its thread. That of another write is dropped once its range is written
   again, or its thread gets an error. Until then `fsync` and `close` return it.
-- **Test:** `tests/cluster/test_short_writes.py`, and `tests/fuse/hidden_write_errors_test.cc`.
+- **Test:** `tests/cluster/semantics/test_short_writes.py`, and `tests/unit/fuse/hidden_write_errors_test.cc`.
 - **Cost:** where `/proc` hides the call, a sequential write's error can be reported twice. A `close` can fail after a
   short count although the refused request has stored nothing. Each `writev` reads its vector from the caller.

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** the daemon keeps no model of the kernel's size. It measures it, and corrects it with a lookup that
   the kernel ignores after any concurrent change.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_read_agrees_with_the_size_after_a_truncating_open_beside_a_write`;
+  `tests/cluster/page_cache/test_page_cache_races.py::test_read_agrees_with_the_size_after_a_truncating_open_beside_a_write`;
   seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

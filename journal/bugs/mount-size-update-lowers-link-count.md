@@ -8,6 +8,6 @@ State: fixed
   lowered count and then decremented it to 0, at which it refuses `link` without a request.
 - **Fix:** such an update never lowers the kernel's count of a file with several names. `stat` reports the count
   of its own request.
-- **Test:** `tests/cluster/test_posix_links.py::test_links_succeed_during_another_nodes_appends`; seen to fail
+- **Test:** `tests/cluster/semantics/test_posix_links.py::test_links_succeed_during_another_nodes_appends`; seen to fail
   without the fix.
 - **Cost:** one `statx` for each update of such a file.

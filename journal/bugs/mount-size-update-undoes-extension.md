@@ -12,7 +12,7 @@ State: open
   caller that waits for the load. Open, by reasoning: where `/proc` hides the call, a caller that has waited 10
   ms counts as that holder; and the load for a page fault after another node's truncate cannot wait for the
   lock.
-- **Test:** `tests/cluster/test_shared_extensions.py`, also in the guests. The open cases have none, because they could
+- **Test:** `tests/cluster/page_cache/test_shared_extensions.py`, also in the guests. The open cases have none, because they could
   not be shown. With hidden calls, that workload lost no store in 14 runs of 5 s on Linux 7.3, six of them with 13 writers on
   one node, and in 4 on 6.1. The daemon's own request for the lock is queued by then, so only a `write` that was queued
   earlier can pass the load, and no test can stop the kernel between setting the size and truncating.

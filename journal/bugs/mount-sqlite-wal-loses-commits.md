@@ -9,6 +9,6 @@ State: fixed
 - **Fix:** an applied unlock no longer fails with `ENOLCK`. Each lock also revalidates the other mapped files
   on which its owner keeps a presence lock, because the last connection locks only the database.
 - **Test:**
-  `tests/cluster/test_application_databases.py::test_short_wal_connections_on_all_nodes_lose_no_commit`; seen
+  `tests/cluster/applications/test_application_databases.py::test_short_wal_connections_on_all_nodes_lose_no_commit`; seen
   to fail without the fix.
 - **Cost:** not measured.

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** a change of the sync count or of the presence of writers also outdates the pages, and no change is
   taken for a local one.
 - **Test:**
-  `tests/cluster/test_page_cache_faults.py::test_open_sees_a_close_that_follows_a_pause_of_the_other_node`;
+  `tests/cluster/page_cache/test_page_cache_faults.py::test_open_sees_a_close_that_follows_a_pause_of_the_other_node`;
   seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** the writebacks waited for a request of the daemon's own, which it could not read without an
   overflow buffer.
 - **Fix:** that buffer falls back to shared memory.
-- **Test:** `tests/cluster/test_old_kernels.py`, with `write_same_page-remote`; seen to hang without the fix.
+- **Test:** `tests/cluster/page_cache/test_old_kernels.py`, with `write_same_page-remote`; seen to hang without the fix.
 - **Cost:** such buffers lie outside `--memory`.

@@ -9,7 +9,7 @@ State: fixed
   expired. Linux starts the timeout only when the calling thread runs again. Without a further request of that thread,
   the daemon assumed that this takes at most 1 s.
 - **Fix:** The cache is deleted. Every entry has a timeout of 0.
-- **Test:** `test_starved_caller_does_not_resolve_a_renamed_directory` in `tests/cluster/test_posix_entry_cache.py`. It
+- **Test:** `test_starved_caller_does_not_resolve_a_renamed_directory` in `tests/cluster/semantics/test_posix_entry_cache.py`. It
   failed in 5 of 6 runs without the fix.
 - **Cost:** A LOOKUP for each directory of a path: [4 instead of about 2](../fuse-caching.md) for `a/b/c/FILE`. A
   `rename` of a frequently used directory no longer waits up to 1.1 s.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** the page load that lowered the kernel's size failed when its handle was closed.
 - **Fix:** the size is set by a lookup, which needs no handle.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_reads_and_stats_succeed_while_the_file_is_reopened_and_truncated`;
+  `tests/cluster/page_cache/test_page_cache_races.py::test_reads_and_stats_succeed_while_the_file_is_reopened_and_truncated`;
   it also passed once on 9c08e0b, so it was not seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** the writeback fails with `EIO` if both nodes have changed a byte of an 8-byte word, and the merge
   would keep another byte of it. [A store that changes no byte](mount-store-equals-outdated-byte.md) stays
   undetectable.
-- **Test:** `tests/cluster/test_page_cache.py::test_store_into_an_outdated_word_fails_instead_of_tearing_it`;
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_store_into_an_outdated_word_fails_instead_of_tearing_it`;
   seen to fail without the fix.
 - **Cost:** unsynchronized overlapping stores of two nodes can fail the job.

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** a reply that the kernel cannot ignore follows a revalidation, and later updates wait until the
   kernel has applied it.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_remote_records_are_readable_while_the_file_is_touched`; seen
+  `tests/cluster/page_cache/test_page_cache_races.py::test_remote_records_are_readable_while_the_file_is_touched`; seen
   to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

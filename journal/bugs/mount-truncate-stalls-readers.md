@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** a truncate replies with the true size. Also, the daemon keeps no model of the kernel's size. It
   measures it, and corrects it with a lookup that the kernel ignores after any concurrent change.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_reads_and_stats_succeed_while_the_file_is_reopened_and_truncated`;
+  `tests/cluster/page_cache/test_page_cache_races.py::test_reads_and_stats_succeed_while_the_file_is_reopened_and_truncated`;
   it also passed once on 9c08e0b, so it was not seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

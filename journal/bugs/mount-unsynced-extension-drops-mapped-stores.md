@@ -8,7 +8,7 @@ State: open
 - **Cause:** the kernel ends a writeback at its size, and a store sends no request.
 - **Fix:** none.
 - **Test:** `test_store_into_another_nodes_unsynced_extension_is_written` and
-  `test_page_beyond_the_old_size_follows_an_unsynced_extension` in `tests/cluster/test_mapping_updates.py`, expected failures.
+  `test_page_beyond_the_old_size_follows_an_unsynced_extension` in `tests/cluster/page_cache/test_mapping_updates.py`, expected failures.
 - **Cost:** none.
 - **Failed attempts:** `3e156c6` had a node announce a partial last page to all writers and raise its kernel's size inside the
   page's READ; their next extending write had that page dropped. It passed the test in the direct mode. In the cached mode a

@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** from Linux 6.6, writes bypass the page cache. On older kernels the daemon changes the size under
   the inode lock. If it cannot get that within 10 ms, a write with zeros in exactly that range fails with
   `EINTR`, without effect.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_is_stored_beside_a_reader`; seen
+- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_write_at_a_new_end_is_stored_beside_a_reader`; seen
   to fail without the `EINTR`.
 - **Cost:** before Linux 6.6, `SEEK_END` after another node's change waits 10 ms if the file is open with
   `O_RDWR`.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** a patch changed the page and its base at different times.
 - **Fix:** pages are never patched. A changed page is written back and dropped.
 - **Test:**
-  `tests/cluster/test_page_cache_races.py::test_writeback_keeps_direct_writes_to_other_bytes_of_its_page`; it
+  `tests/cluster/page_cache/test_page_cache_races.py::test_writeback_keeps_direct_writes_to_other_bytes_of_its_page`; it
   also passed once on 9c08e0b, so it was not seen to fail without the fix.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** those kernels always get the direct mode, also under Yama. `MAYFLY_FUSE_DIRECT_READS=0` no longer
   overrides that. The cached mode itself is unchanged. The test suite forces it with `MAYFLY_TEST_CACHED_MODE`, to
   cover the code for older kernels.
-- **Test:** in `tests/cluster/test_page_cache_races.py`,
+- **Test:** in `tests/cluster/page_cache/test_page_cache_races.py`,
   `test_setting_selects_the_cached_mode_only_where_writebacks_zero_nothing`.
   `test_extending_writes_are_stored_while_their_page_is_written_back` is an expected failure in the forced mode.
 - **Cost:** under Yama on those kernels, a process with a shared mapping can get `EINTR` from `read`.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** the page's base had bytes beyond the kernel's size. The kernel zeroes those at a writeback, and
   the merge took the zeros for stores.
 - **Fix:** a READ records which bytes lay beyond the kernel's measured size, and a zero there is no store.
-- **Test:** `tests/cluster/test_page_cache.py::test_writeback_keeps_the_bytes_beyond_the_kernels_size`; seen
+- **Test:** `tests/cluster/page_cache/test_page_cache.py::test_writeback_keeps_the_bytes_beyond_the_kernels_size`; seen
   to fail on 505736a.
 - **Cost:** see [the page cache correction](../page-cache-correction.md).

@@ -9,5 +9,5 @@ State: fixed
 - **Fix:** the node records which write a poll has returned, and then shows the inode's times once their ctime
   has reached that write's. A primary whose clock is behind by more than the time between the two calls still
   hides the `utime` until the flush.
-- **Test:** `tests/cluster/test_posix_namespace.py::test_writer_sees_the_mtime_that_another_node_sets`.
+- **Test:** `tests/cluster/semantics/test_posix_namespace.py::test_writer_sees_the_mtime_that_another_node_sets`.
 - **Cost:** none.

@@ -8,7 +8,7 @@ State: fixed
 - **Fix:** It sets the variables of both versions, and puts its agent before the user's, in the environment and in the
   arguments of `mpirun`.
 - **Test:** The cases `agent`, `agent_variable` and `version_5` of
-  `tests/cluster/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`; seen to
+  `tests/cluster/lifecycle/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`; seen to
   fail without the fix. CI lacks Open MPI 5, so the last one was run by hand with 5.0.11, as were the tests of a
   removed node, of the workers' cores, of the job's end and of `--min-nodes` under Slurm.
 - **Cost:** In a Slurm job, an agent in a parameter file of Open MPI is overridden, now also in version 5.

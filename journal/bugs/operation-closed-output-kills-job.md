@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** `SIGPIPE` was ignored only after COMMAND had ended.
 - **Fix:** It is [blocked from the start](operation-file-size-limit-kills-daemons.md), and messages no longer
   throw on a write error.
-- **Test:** `tests/cluster/test_lifecycle_limits.py::test_sigpipe_does_not_kill_run`; seen to fail without the
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_limits.py::test_sigpipe_does_not_kill_run`; seen to fail without the
   fix.
 - **Cost:** None known; not measured.

@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** A regression of [the check on every host](operation-rebooted-node-exposes-local-disk.md), which tested the
   host's path whatever `MAYFLY_ROOT` was.
 - **Fix:** A process whose `MAYFLY_ROOT` differs from that path is not checked.
-- **Test:** `tests/cluster/test_worker_start.py::test_container_with_another_root_starts`.
+- **Test:** `tests/cluster/lifecycle/test_worker_start.py::test_container_with_another_root_starts`.
 - **Cost:** Such a process relies on the check of the process that started its container.

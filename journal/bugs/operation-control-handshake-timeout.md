@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The server kept no deadline.
 - **Fix:** It closes such a connection after 10 s.
 - **Test:**
-  `tests/cluster/test_lifecycle_access.py::test_control_port_closes_a_connection_without_a_handshake`; seen to
+  `tests/cluster/lifecycle/test_lifecycle_access.py::test_control_port_closes_a_connection_without_a_handshake`; seen to
   fail without the fix.
 - **Cost:** None known; not measured.

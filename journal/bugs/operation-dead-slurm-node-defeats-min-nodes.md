@@ -8,6 +8,6 @@ State: fixed
   the step asked for more nodes than the job had.
 - **Fix:** With `--min-nodes`, the step has the job's current nodes. After an abort it is started again without the
   nodes that `srun` has named.
-- **Test:** `tests/cluster/test_min_nodes.py::test_slurm_node_that_is_dead_at_the_launch_is_excluded`; seen to fail
+- **Test:** `tests/cluster/lifecycle/test_min_nodes.py::test_slurm_node_that_is_dead_at_the_launch_is_excluded`; seen to fail
   without the fix.
 - **Cost:** One `squeue` before such a launch. The failed attempt counts towards `--deadline`.

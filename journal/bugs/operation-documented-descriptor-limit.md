@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** 32 nodes needed 960 descriptors, not 896.
 - **Cause:** The manual had 12 for each node, and the transport needs 14.
 - **Fix:** The manual has the right number.
-- **Test:** `tests/cluster/test_lifecycle_limits.py::test_documented_limit_on_open_files_suffices`.
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_limits.py::test_documented_limit_on_open_files_suffices`.
 - **Cost:** None known; not measured.

@@ -8,6 +8,6 @@ State: open
 - **Cause:** They have the same files, and get the same answers, as at a first start with missing ranks.
 - **Fix:** None is possible while `--min-nodes` may exclude silent ranks at a first start. Keep the secret file on a file
   system that outlasts a reboot.
-- **Test:** `tests/cluster/test_lifecycle_discovery.py::test_restarted_ranks_without_running_marker_form_no_second_store`,
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_discovery.py::test_restarted_ranks_without_running_marker_form_no_second_store`,
   expected to fail.
 - **Cost:** None.

@@ -8,7 +8,7 @@ State: fixed
 - **Fix:** Under Slurm, the launch monitor runs a step that blocks the path on all such nodes before COMMAND starts.
   Under any launcher, an excluded daemon blocks it too. The preload library refuses to start a worker where neither
   has happened. [Workers without that library](operation-unguarded-host-exposes-local-disk.md) remain.
-- **Test:** In `tests/cluster/test_min_nodes.py`, `test_mount_directory_of_an_excluded_node_fails`,
+- **Test:** In `tests/cluster/lifecycle/test_min_nodes.py`, `test_mount_directory_of_an_excluded_node_fails`,
   `test_worker_on_a_slurm_node_without_a_mount_gets_an_error` and
   `test_preloaded_worker_does_not_start_on_a_node_without_a_block`; seen to fail without the fix.
 - **Cost:** Such a job has one more step, and a hung node delays bring-up by half of the remaining time. An

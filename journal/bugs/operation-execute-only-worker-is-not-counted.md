@@ -11,6 +11,6 @@ State: fixed
 - **Fix:** A process of the user whose executable link gives `EACCES` counts as a worker if it is younger than the
   supervisor, unless it is a zombie or has the name of one of Mayfly's. `has_job_left_host`, which lets a terminated
   and cut-off supervisor remove its mount, had the same mistake.
-- **Test:** `tests/cluster/test_job_batch_host.py::test_execute_only_worker_outlasts_a_silence_longer_than_the_timeout`.
+- **Test:** `tests/cluster/lifecycle/test_job_batch_host.py::test_execute_only_worker_outlasts_a_silence_longer_than_the_timeout`.
   It failed without the fix.
 - **Cost:** A later `ssh-agent` or `sshd` of the user counts too, as a later shell already did.

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** A daemon that finds a recorded store leaves the cleanup to the cleanup process, which [waits for
   the store's end](operation-terminated-node-exposes-local-disk.md).
 - **Test:**
-  `tests/cluster/test_lifecycle_restart.py::test_mount_keeps_failing_after_a_restart_attempt_that_reaches_no_peer`;
+  `tests/cluster/lifecycle/test_lifecycle_restart.py::test_mount_keeps_failing_after_a_restart_attempt_that_reaches_no_peer`;
   seen to fail without the fix.
 - **Cost:** None known; not measured.

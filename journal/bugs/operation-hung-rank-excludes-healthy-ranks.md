@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** Rank 0 first excludes the late ranks whose daemons do not answer. Once the roster has lost a rank, it
   waits for the others until the deadline.
 - **Test:** `RendezvousTest.RankThatWaitsForASilentRankInTheReadyCheckIsNotExcluded`; seen to fail without the fix.
-  `tests/cluster/test_min_nodes.py::test_rank_that_hangs_in_the_ready_check_is_excluded_alone` runs the probe, with
+  `tests/cluster/lifecycle/test_min_nodes.py::test_rank_that_hangs_in_the_ready_check_is_excluded_alone` runs the probe, with
   a deadline at which it also passed before.
 - **Cost:** The probe takes up to 1 s. Bring-up fails at the deadline if that precedes the lease's end, or if a
   second rank hangs in the same check while its daemon answers.

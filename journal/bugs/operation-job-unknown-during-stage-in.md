@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** `run` registered its plan only after the stage-in.
 - **Fix:** It registers a plan without transfers directly after bring-up.
 - **Test:**
-  `tests/cluster/test_lifecycle_launcher_loss.py::test_job_keeps_a_node_that_is_signalled_during_the_stage_in`;
+  `tests/cluster/lifecycle/test_lifecycle_launcher_loss.py::test_job_keeps_a_node_that_is_signalled_during_the_stage_in`;
   seen to fail without the fix. So was `test_job_is_requeued_if_the_batch_host_dies_during_the_stage_in`.
 - **Cost:** None known; not measured.

@@ -8,7 +8,7 @@ State: fixed
 - **Fix:** The supervisors and the launch monitor remove it after the bring-up, since the daemons are no MPI programs.
   The teardown removes its parent if that is empty. This covers neither Open MPI 5, nor a kill during the bring-up, nor
   a further host on which `orted` runs without a daemon.
-- **Test:** `tests/cluster/test_lifecycle_launcher_loss.py::test_killed_open_mpi_leaves_no_session_directory`; seen to
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_launcher_loss.py::test_killed_open_mpi_leaves_no_session_directory`; seen to
   fail without the fix.
 - **Cost:** Tools such as `ompi-ps` cannot find the daemons' `mpirun`.
 - **Failed attempts:** With `--mca orte_create_session_dirs 0`, Open MPI 4.1 starts no task. A recursive entry in the

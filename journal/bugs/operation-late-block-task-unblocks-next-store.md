@@ -9,6 +9,6 @@ State: fixed
 - **Cause:** The task noticed the store's end up to 0.5 s after the teardown, and nothing claimed the new block.
 - **Fix:** The task keeps its claim, which other stores' cleanups respect. The teardown runs a step that waits for
   the removal of the blocks.
-- **Test:** `tests/cluster/test_min_nodes.py::test_late_block_task_does_not_unblock_the_next_store`; seen to fail
+- **Test:** `tests/cluster/lifecycle/test_min_nodes.py::test_late_block_task_does_not_unblock_the_next_store`; seen to fail
   without the fix.
 - **Cost:** If the Slurm job has nodes without a daemon, the teardown takes one more step, of at most 5 s.

@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** That user could read the logs.
 - **Cause:** `open_log` checked neither owner nor mode.
 - **Fix:** It refuses another user's file that its group or all users can write.
-- **Test:** `tests/cluster/test_lifecycle_access.py::test_log_that_another_user_has_planted_is_refused`; seen
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_access.py::test_log_that_another_user_has_planted_is_refused`; seen
   to fail without the fix.
 - **Cost:** None known; not measured.

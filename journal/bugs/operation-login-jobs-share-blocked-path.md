@@ -8,6 +8,6 @@ State: fixed
   the directory.
 - **Fix:** Each monitor holds a lock for the path, and a cleanup skips locked paths.
 - **Test:**
-  `tests/cluster/test_slurm_nodes.py::test_root_directory_keeps_failing_after_another_job_of_the_login_host`;
+  `tests/cluster/lifecycle/test_slurm_nodes.py::test_root_directory_keeps_failing_after_another_job_of_the_login_host`;
   seen to fail without the fix.
 - **Cost:** If the job that created the directory ends first, the empty directory stays.

@@ -11,7 +11,7 @@ State: fixed
 - **Fix:** The user's exclusions are expanded, merged with the failed nodes, and subtracted from the step's size.
   `mpirun` gets `--leave-session-attached`, without which it discards the output of `srun` that names the failed node,
   and then `--host` with the other nodes.
-- **Test:** `tests/cluster/test_min_nodes.py::test_dead_slurm_node_is_excluded_with_launcher_options`. It failed without
+- **Test:** `tests/cluster/lifecycle/test_min_nodes.py::test_dead_slurm_node_is_excluded_with_launcher_options`. It failed without
   the fix.
 - **Cost:** One to three calls of `scontrol` before such a launch, which do not contact the controller.
 - **Failed attempts:** An independent tester (a model) found two regressions of the first fix, which both failed the

@@ -9,6 +9,6 @@ State: fixed
 - **Fix:** `NodeAnnouncer` repeats the announcement until each supervisor confirms it, learns of other
   restarts from the replies, and gives the addresses to the data process.
 - **Test:**
-  `tests/cluster/test_lifecycle_discovery.py::test_node_that_was_paused_during_all_restarts_learns_of_them`;
+  `tests/cluster/lifecycle/test_lifecycle_discovery.py::test_node_that_was_paused_during_all_restarts_learns_of_them`;
   seen to fail without the fix.
 - **Cost:** Two control messages changed. A node's table can be stale for about 2 s after it resumes.

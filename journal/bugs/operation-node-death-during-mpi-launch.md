@@ -9,5 +9,5 @@ State: open
   the launcher's exit.
 - **Fix:** None; it was not tried. The monitor would have to end `mpirun` and its step if no rank reports for half of the
   deadline, and launch again, so that `srun` names the dead node. That could fail a launch that is merely slow.
-- **Test:** `tests/cluster/test_min_nodes.py::test_node_that_dies_while_open_mpi_starts_is_excluded`, expected to fail.
+- **Test:** `tests/cluster/lifecycle/test_min_nodes.py::test_node_that_dies_while_open_mpi_starts_is_excluded`, expected to fail.
 - **Cost:** None.

@@ -9,6 +9,6 @@ State: open
   resets `next_step_id` to 0. Jobs without Mayfly are affected too.
 - **Fix:** None: that `srun` is the user's, and resumes together with `mayfly run`.
 - **Test:**
-  `tests/cluster/test_job_batch_host.py::test_returning_batch_host_does_not_cancel_the_steps_of_the_requeued_job[pause_node]`.
+  `tests/cluster/lifecycle/test_job_batch_host.py::test_returning_batch_host_does_not_cancel_the_steps_of_the_requeued_job[pause_node]`.
   It is expected to fail.
 - **Cost:** None.

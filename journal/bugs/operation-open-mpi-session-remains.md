@@ -8,5 +8,5 @@ State: open
 - **Cause:** Mayfly removes it after the bring-up, on hosts where it has a process, and knows only version 4's layout.
 - **Fix:** None; no further attempt was made.
 - **Test:** `test_open_mpi_that_is_killed_during_the_bring_up_leaves_no_session_directory` in
-  `tests/cluster/test_lifecycle_launcher_loss.py`, expected to fail. The other two cases have no test.
+  `tests/cluster/lifecycle/test_lifecycle_launcher_loss.py`, expected to fail. The other two cases have no test.
 - **Cost:** None.

@@ -11,6 +11,6 @@ State: fixed
   counts unless `mpirun --version` shows version 4. Version 5 falls back to `OMPI_MCA_plm` (see
   PRRTE's `schizo_ompi.c`).
 - **Test:** `LaunchCommandsTest.PlmSelectionIsAListThatMayBeNegated`, and the case `plm_variables` of
-  `tests/cluster/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`, which failed
+  `tests/cluster/lifecycle/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`, which failed
   without the fix.
 - **Cost:** One more run of `mpirun` if `PRTE_MCA_plm` is set.

@@ -8,6 +8,6 @@ State: fixed
 - **Fix:** Each pool starts one thread at bring-up, and queues calls if it cannot start another. A call that
   should run detached runs on its caller's thread instead.
 - **Test:**
-  `tests/cluster/test_lifecycle_limits.py::test_job_completes_although_the_store_can_start_no_thread`; seen to
+  `tests/cluster/lifecycle/test_lifecycle_limits.py::test_job_completes_although_the_store_can_start_no_thread`; seen to
   fail without the fix.
 - **Cost:** Three idle threads in each daemon.

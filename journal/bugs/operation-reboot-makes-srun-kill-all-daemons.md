@@ -11,7 +11,7 @@ State: fixed
 - **Fix:** The monitor stops and then kills `srun` and its helper as soon as the store is ready; the tasks
   need neither. If the teardown leaves a supervisor, the monitor cancels the step, unless Slurm has removed
   its host from the job.
-- **Test:** `tests/cluster/test_slurm_nodes.py::test_daemons_do_not_depend_on_srun`; seen to fail without the
+- **Test:** `tests/cluster/lifecycle/test_slurm_nodes.py::test_daemons_do_not_depend_on_srun`; seen to fail without the
   fix. The tester's reboot under real Slurm now keeps the store. `test_down_has_slurm_end_a_stopped_daemon`
   covers the cancellation.
 - **Cost:** A job ends 2.8 s later (4 runs), while `slurmstepd` tries to reach `srun`. The monitor holds the

@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** The reboot removes the mount, and the preload library checked only hosts outside `MAYFLY_HOSTS`.
 - **Fix:** It checks on every host but the launching one, without a request to the mount.
   [Workers without the library](operation-unguarded-host-exposes-local-disk.md) remain.
-- **Test:** `tests/cluster/test_min_nodes.py::test_preloaded_worker_does_not_start_on_a_node_that_has_lost_its_mount`;
+- **Test:** `tests/cluster/lifecycle/test_min_nodes.py::test_preloaded_worker_does_not_start_on_a_node_that_has_lost_its_mount`;
   seen to fail without the fix.
 - **Cost:** Three system calls at the start of a worker. A preloaded process that cannot see the mount, as in a
   container without it, does not start until a variable is unset.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The wrapper passed the resolved path, with a `mnt.NUMBER` that only this host has.
 - **Fix:** It passes the path below the mount directory.
 - **Test:**
-  `tests/cluster/test_slurm_directories.py::test_tasks_run_in_their_directory_after_a_restart_of_the_batch_host_node`;
+  `tests/cluster/lifecycle/test_slurm_directories.py::test_tasks_run_in_their_directory_after_a_restart_of_the_batch_host_node`;
   seen to fail without the fix.
 - **Cost:** None known; not measured.

@@ -10,7 +10,7 @@ State: fixed
   there fail with their address. A partition between the two groups needed
   [a further fix](operation-isolated-restarted-nodes-form-second-store.md).
 - **Test:**
-  `tests/cluster/test_lifecycle_discovery.py::test_restarted_ranks_without_state_form_no_second_store`; seen
+  `tests/cluster/lifecycle/test_lifecycle_discovery.py::test_restarted_ranks_without_state_form_no_second_store`; seen
   to fail without the fix.
 - **Cost:** None known; not measured.
 - **Failed attempts:** Not built: requiring a majority fails when three of five nodes reboot in turn.

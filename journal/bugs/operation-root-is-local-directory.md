@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** Only a node's own mount directory was protected.
 - **Fix:** On a host without a node, the monitor puts the path into the state of a dead node's mount. `run`
   exits with 121 if daemons share hosts so that some host has no mount at the path.
-- **Test:** `tests/cluster/test_slurm_nodes.py::test_root_directory_fails_on_a_launching_host_without_a_node`;
+- **Test:** `tests/cluster/lifecycle/test_slurm_nodes.py::test_root_directory_fails_on_a_launching_host_without_a_node`;
   seen to fail without the fix. `MountPathsTest` covers the refusal.
 - **Cost:** `run` no longer accepts several daemons on a host of a store with several hosts.
 - **Failed attempts:** Refusing every difference between the hosts' paths also refused launchers that choose

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** Each new connection reads the host's node table, which the supervisors and the monitor keep
   current. A store counts as torn down only if it is unavailable and most of its present members' supervisors
   have exited.
-- **Test:** `tests/cluster/test_lifecycle_discovery.py::test_run_stages_out_after_every_node_was_restarted`;
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_discovery.py::test_run_stages_out_after_every_node_was_restarted`;
   seen to fail without the fix.
 - **Cost:** The monitor asks up to eight supervisors once a second.

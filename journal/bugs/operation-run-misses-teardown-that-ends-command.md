@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A heartbeat of the last 3 s counted as proof that the store runs. `run` then sent COMMAND's ending to
   the absent daemons for 30 s, and waited 5 s for a failover.
 - **Fix:** Each failed attempt to send the ending checks for a teardown, as `run` does while COMMAND runs.
-- **Test:** `tests/cluster/test_lifecycle_discovery.py::test_run_reports_the_teardown_that_has_ended_its_command`;
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_discovery.py::test_run_reports_the_teardown_that_has_ended_its_command`;
   seen to fail without the fix.
 - **Cost:** None while a daemon answers.

@@ -8,7 +8,7 @@ State: fixed
 - **Fix:** The timeout applies only once the supervisor of every member on another host has answered that no worker
   runs there. Without a scheduler, a worker is recognized only by its `MAYFLY_ROOT` or an overwritten environment.
 - **Test:**
-  `tests/cluster/test_job_batch_host.py::test_computing_workers_outlast_a_silence_longer_than_the_timeout`, seen to
+  `tests/cluster/lifecycle/test_job_batch_host.py::test_computing_workers_outlast_a_silence_longer_than_the_timeout`, seen to
   fail without the fix, and `PlanTest.WaitsForConfirmationThatIdleWorkersHaveEnded`.
 - **Cost:** One query to each supervisor every 10 s while the host is silent. If that host is dead and a worker
   never exits, the job lasts until the scheduler removes the host or ends the job.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Nothing excluded another process between the check and the mount.
 - **Fix:** Both happen under an `flock` of the directory.
 - **Test:**
-  `tests/cluster/test_lifecycle_teardown.py::test_bring_up_waits_for_a_simultaneous_mount_at_its_directory`;
+  `tests/cluster/lifecycle/test_lifecycle_teardown.py::test_bring_up_waits_for_a_simultaneous_mount_at_its_directory`;
   seen to fail without the fix.
 - **Cost:** None known; not measured.

@@ -9,7 +9,7 @@ State: fixed
   existed only on the launching host.
 - **Fix:** It falls back to the nearest node's path, parses groups, refuses such a component, and is installed
   on every node.
-- **Test:** `tests/cluster/test_slurm_directories.py::test_tasks_run_in_their_directory`; seen to fail without
+- **Test:** `tests/cluster/lifecycle/test_slurm_directories.py::test_tasks_run_in_their_directory`; seen to fail without
   the fix. So were `test_directory_of_a_later_component_is_refused` and
   `test_root_directory_fails_on_a_launching_host_without_a_node`.
 - **Cost:** None known; not measured.

@@ -8,6 +8,6 @@ State: fixed
   `ulimit -s`, and the arenas' `PROT_NONE` reservations for `ulimit -d` too.
 - **Fix:** The threads of `mayfly` have stacks of at most 8 MiB, and arenas count only for `ulimit -v`.
 - **Test:**
-  `tests/cluster/test_lifecycle_limits.py::test_high_stack_limit_needs_no_address_space_and_reaches_the_command`;
+  `tests/cluster/lifecycle/test_lifecycle_limits.py::test_high_stack_limit_needs_no_address_space_and_reaches_the_command`;
   seen to fail without the fix.
 - **Cost:** The estimate is still for full thread pools, so it refuses some limits that suffice for a light job.

@@ -9,5 +9,5 @@ State: fixed
   inherits its variables, and outside a job there was no job id to compare.
 - **Fix:** `ENVIRONMENT=BATCH`, which `sbatch` sets, identifies another job if `mayfly run` has none. The first process of
   another job empties the checked path for its descendants. It edits the environment in place, since bash replaces `unsetenv`.
-- **Test:** `tests/cluster/test_worker_start.py::test_submitted_job_starts`.
+- **Test:** `tests/cluster/lifecycle/test_worker_start.py::test_submitted_job_starts`.
 - **Cost:** None.

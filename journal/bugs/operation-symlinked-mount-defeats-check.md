@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The preload library compared the device of the link's target with that of the link's parent, so a target in
   another file system passed for a mount point.
 - **Fix:** It resolves the path first.
-- **Test:** `tests/cluster/test_worker_start.py::test_symlink_to_a_directory_of_another_file_system_is_refused`.
+- **Test:** `tests/cluster/lifecycle/test_worker_start.py::test_symlink_to_a_directory_of_another_file_system_is_refused`.
 - **Cost:** Three system calls at the start of a process.

@@ -9,6 +9,6 @@ State: open
 - **Cause:** No process is left to clean up or to abort the FUSE connection, or the kernel cannot end it.
 - **Fix:** None is possible without a process outside the job. The next `down` or `up` on that host removes
   the rest. No file that remains holds data of the job: the disk file has no name.
-- **Test:** `tests/cluster/test_lifecycle_teardown.py::test_nothing_is_left_after_sigkill_of_all_processes`.
+- **Test:** `tests/cluster/lifecycle/test_lifecycle_teardown.py::test_nothing_is_left_after_sigkill_of_all_processes`.
   It is expected to fail.
 - **Cost:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** COMMAND then has no process group of its own, so only its first process was signalled.
 - **Fix:** `run` signals and awaits the members of its group that descend from COMMAND, and orphans with
   COMMAND's variables.
-- **Test:** `tests/cluster/test_job_terminal.py::test_sigterm_reaches_the_workers_of_a_job_with_a_terminal`;
+- **Test:** `tests/cluster/lifecycle/test_job_terminal.py::test_sigterm_reaches_the_workers_of_a_job_with_a_terminal`;
   seen to fail without the fix.
 - **Cost:** None known; not measured.

@@ -10,7 +10,7 @@ State: fixed
   was started by hand exits after 2 s and leaves the mount failing. The cleanup process follows restarts, and
   no longer takes a silent majority for the end of the store.
 - **Test:**
-  `tests/cluster/test_lifecycle_restart.py::test_mount_of_a_terminated_node_fails_until_its_restart`; seen to
+  `tests/cluster/lifecycle/test_lifecycle_restart.py::test_mount_of_a_terminated_node_fails_until_its_restart`; seen to
   fail without the fix.
 - **Cost:** A dead mount stays on a host that is cut off when the store ends, until it reaches the others or
   `mayfly down` runs there.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** Only the holder of the lock file removed the directory, and only if that had all permissions of its owner.
 - **Fix:** It is also removed if the lock file is refused, and whatever the umask has cleared. The bring-up still fails,
   as `mkdir d && touch d/f` does.
-- **Test:** `tests/cluster/test_archive_permissions.py::test_umask_without_write_permission_fails_the_bring_up_cleanly`.
+- **Test:** `tests/cluster/staging/test_archive_permissions.py::test_umask_without_write_permission_fails_the_bring_up_cleanly`.
 - **Cost:** None.

@@ -10,7 +10,7 @@ State: fixed
 - **Fix:** The completion links its result into the upload's directory, and publishes it by a rename. The
   abort unlinks everything in that directory, so either the rename precedes the abort's reply or it fails.
   Renames gained the `EntryCondition` that `If-Match` needs.
-- **Test:** `tests/cluster/test_s3_races.py::test_upload_is_either_aborted_or_completed`, which failed without
+- **Test:** `tests/cluster/s3/test_s3_races.py::test_upload_is_either_aborted_or_completed`, which failed without
   the fix.
 - **Cost:** A few more metadata requests for each completion; not measured. `RenameEntry`, `LinkEntry` and
   `RenameIntent` have a new field.

@@ -8,7 +8,7 @@ State: fixed
   and also read through it.
 - **Fix:** It uses the layer. That never defers writes to unnamed files, which are all that the endpoint
   writes.
-- **Test:** `tests/cluster/test_s3_files.py::test_download_includes_deferred_writes_of_its_node`, which failed
+- **Test:** `tests/cluster/s3/test_s3_files.py::test_download_includes_deferred_writes_of_its_node`, which failed
   without the fix.
 - **Cost:** Such a GET waits for the deferred writes.
 - **Failed attempts:** None.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Nothing compared the node's host with the caller's.
 - **Fix:** The command fails, and names the option.
 - **Test:**
-  `tests/cluster/test_lifecycle_teardown.py::test_s3_env_refuses_the_loopback_endpoint_of_another_host`; seen
+  `tests/cluster/lifecycle/test_lifecycle_teardown.py::test_s3_env_refuses_the_loopback_endpoint_of_another_host`; seen
   to fail without the fix.
 - **Cost:** None known; not measured.

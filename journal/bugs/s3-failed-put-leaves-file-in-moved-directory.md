@@ -15,9 +15,9 @@ State: open
   [succeeds](s3-put-before-move-gets-error.md).
 - **Test:** `UnnamedFilesTest.MoveOfTheDirectoryWaitsForTheLinkOrCancelsIt` and
   `MoveOfTheDirectoryWaitsForAConditionalRename`.
-  `tests/cluster/test_s3_races.py::test_put_creates_no_file_in_moved_directory[any]` stays an expected failure,
+  `tests/cluster/s3/test_s3_races.py::test_put_creates_no_file_in_moved_directory[any]` stays an expected failure,
   since a stall of 5 s fails it. `PutThatTheMoveOfItsDirectoryOvertakesLeavesNoFile` in
-  `tests/s3/object_writer_test.cc` forces that stall, and is expected to fail.
+  `tests/unit/s3/object_writer_test.cc` forces that stall, and is expected to fail.
 - **Cost:** A move or a `chmod` of a directory waits for the links in flight below it.
 - **Failed attempts:** Reasoned and rejected: keeping the delegations until the request's cancellation is confirmed.
   An unavailable shard would then block the recalls of healthy ones, and a completion's rename is a durable intent,

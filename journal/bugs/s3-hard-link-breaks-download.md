@@ -7,7 +7,7 @@ State: fixed
 - **Cause:** Dropping a link advances the ctime, which the download took for new contents.
 - **Fix:** Downloads compare counters of writers and truncates ([the same
   change](s3-download-after-close-mixes-versions.md)).
-- **Test:** `tests/cluster/test_s3_files.py::test_download_survives_deletion_of_another_hard_link`, which
+- **Test:** `tests/cluster/s3/test_s3_files.py::test_download_survives_deletion_of_another_hard_link`, which
   failed without the fix.
 - **Cost:** None.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@ State: fixed
 - **Symptom:** In the store of a user other than root, the mount refuses all three requests and the endpoint
   none.
 - **Cause:** Each front end checked permissions by itself, and this one did not.
-- **Fix:** The endpoint reaches the store through a view that checks the mode bits (`src/s3/permissions.cc`).
+- **Fix:** The endpoint reaches the store through a view that checks the mode bits (`src/frontend/s3/permissions.cc`).
   `EACCES` becomes 403 AccessDenied.
 - **Test:** `S3PermissionsTest.ModeBitsRestrictAllUsersButRoot`. It cannot be built without the fix; the
   tester's case in a guest failed before and passes after.

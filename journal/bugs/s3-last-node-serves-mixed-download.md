@@ -8,7 +8,7 @@ State: fixed
   left the ctime as it was.
 - **Fix:** Downloads compare the count of registrations. The last node reports a ctime that is 1 ns later if
   it hides a writer, which changes the ETag.
-- **Test:** `tests/cluster/test_s3_files.py::test_last_node_notices_writes_of_dead_node`, which failed without
+- **Test:** `tests/cluster/s3/test_s3_files.py::test_last_node_notices_writes_of_dead_node`, which failed without
   the fix.
 - **Cost:** None.
 - **Failed attempts:** Reasoned and rejected: an ETag that includes `has_writer` or `sync_count` would change

@@ -8,7 +8,7 @@ State: fixed
 - **Cause:** The tree was searched for markers once, and its directories were then removed regardless.
 - **Fix:** The directory's own shard refuses the removal if the inode has an annotation, under the latch that
   also orders the annotation.
-- **Test:** `tests/cluster/test_s3_races.py::test_acknowledged_marker_is_not_removed_as_empty`, which failed
+- **Test:** `tests/cluster/s3/test_s3_races.py::test_acknowledged_marker_is_not_removed_as_empty`, which failed
   without the fix.
 - **Cost:** `RemoveEntry`, its intent and `FreeDirectory` have a new field.
 - **Failed attempts:** None.

@@ -6,6 +6,6 @@ State: fixed
 - **Symptom:** After `open(path, "r+b").close()` through the mount, in every run.
 - **Cause:** The primary heard of a writer only at its open, so it dropped the annotation there.
 - **Fix:** It does so at the first [announced modification](client-half-file-of-dead-node.md).
-- **Test:** `UnnamedFilesTest.OnlyAWriteOnTheSameNodeDropsTheAnnotation` in `tests/fs/unnamed_files_test.cc`, whose
+- **Test:** `UnnamedFilesTest.OnlyAWriteOnTheSameNodeDropsTheAnnotation` in `tests/unit/fs/unnamed_files_test.cc`, whose
   predecessor asserted the old behaviour.
 - **Cost:** None.

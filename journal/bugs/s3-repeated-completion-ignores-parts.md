@@ -7,7 +7,7 @@ State: fixed
 - **Cause:** A repetition was recognized by the upload's id alone.
 - **Fix:** The ETag that the request's part list yields must be the object's. Otherwise the reply is
   NoSuchUpload.
-- **Test:** `tests/cluster/test_s3_multipart.py::test_repeated_completion_must_name_the_same_parts`, which
+- **Test:** `tests/cluster/s3/test_s3_multipart.py::test_repeated_completion_must_name_the_same_parts`, which
   failed without the fix.
 - **Cost:** None.
 - **Failed attempts:** None.

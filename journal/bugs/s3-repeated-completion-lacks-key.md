@@ -8,7 +8,7 @@ State: fixed
   for success, without looking at the key.
 - **Fix:** A completion succeeds only if it has seen its object under the key. One whose directory has moved
   withdraws its claim, so that a repetition publishes.
-- **Test:** `tests/cluster/test_s3_races.py::test_completion_that_is_repeated_after_a_move_creates_its_key`,
+- **Test:** `tests/cluster/s3/test_s3_races.py::test_completion_that_is_repeated_after_a_move_creates_its_key`,
   which failed without the fix.
 - **Cost:** None.
 - **Failed attempts:** None.

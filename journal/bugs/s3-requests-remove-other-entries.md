@@ -9,7 +9,7 @@ State: fixed
   only objects.
 - **Fix:** Conditions refer to regular files, at the entry's shard. A marker is deleted only if it exists. The
   search counts every entry that is no directory.
-- **Test:** `tests/cluster/test_s3_files.py::test_requests_leave_entries_that_are_no_objects`, which failed
+- **Test:** `tests/cluster/s3/test_s3_files.py::test_requests_leave_entries_that_are_no_objects`, which failed
   without the fix.
 - **Cost:** None.
 - **Failed attempts:** None.

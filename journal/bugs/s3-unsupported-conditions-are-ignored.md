@@ -7,7 +7,7 @@ State: fixed
 - **Cause:** Only `x-amz-` headers were checked for support.
 - **Fix:** A request that changes anything gets NotImplemented for `Content-Range`, `If-Unmodified-Since`, and
   a condition that its operation does not evaluate.
-- **Test:** `tests/cluster/test_s3_objects.py::test_unsupported_restriction_keeps_the_object`, which failed
+- **Test:** `tests/cluster/s3/test_s3_objects.py::test_unsupported_restriction_keeps_the_object`, which failed
   without the fix.
 - **Cost:** None.
 - **Failed attempts:** None.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Paths were compared as text.
 - **Fix:** The directories are compared after the copy, with symlinks resolved and bind mounts matched by device and
   inode. The checks for overlapping checkpoints and inputs use the same functions.
-- **Test:** `tests/cluster/test_staging_paths.py::test_two_files_for_one_path_with_two_spellings_are_both_saved`; it
+- **Test:** `tests/cluster/staging/test_staging_paths.py::test_two_files_for_one_path_with_two_spellings_are_both_saved`; it
   fails without the fix.
 - **Cost:** none.

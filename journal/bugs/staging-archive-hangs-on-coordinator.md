@@ -11,5 +11,5 @@ State: fixed
   refuses new ones. The command then restarts the transfer on the next daemon. [Other
   roles](staging-archive-hangs-on-drain-leader.md) were fixed later.
 - **Test:**
-  `tests/cluster/test_staging_known_bugs.py::test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator`.
+  `tests/cluster/staging/test_staging_known_bugs.py::test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator`.
 - **Cost:** None.

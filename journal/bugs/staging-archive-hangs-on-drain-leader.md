@@ -10,8 +10,8 @@ State: fixed
 - **Fix:** After a call has run for 10 s, the node's probe also creates and removes a directory and an empty file, outside
   the limits. If that hangs while another node's returns, the node frees its permits, abandons its copies, and resigns
   from both roles as one without the mount does. [Hangs of data alone](staging-hung-fsync-is-awaited.md) needed a further fix.
-- **Test:** `DrainContinuesIfTheArchiveHangsOnOneNode` in `tests/staging/mount_handover_test.cc`, and
-  `tests/cluster/test_staging_known_bugs.py::test_other_nodes_stage_out_if_only_writes_hang_on_one`, which fails without
+- **Test:** `DrainContinuesIfTheArchiveHangsOnOneNode` in `tests/unit/staging/mount_handover_test.cc`, and
+  `tests/cluster/staging/test_staging_known_bugs.py::test_other_nodes_stage_out_if_only_writes_hang_on_one`, which fails without
   the fix. No test covers the plan runner.
 - **Cost:** Five calls outside `--archive-concurrency` for each 10 s of a slow call. A hung leader keeps the files of
   its cuts open.

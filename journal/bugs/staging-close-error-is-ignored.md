@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Archive files were closed by a destructor. The size that was read after the rename was not compared.
 - **Fix:** `ArchiveFile::close_file` returns the error, and copies, journals, manifests and reports check it before
   their rename. The size after the close is compared too.
-- **Test:** `tests/cluster/test_staging.py::test_archive_that_returns_corrupt_bytes[close]`; it fails without the
+- **Test:** `tests/cluster/staging/test_staging.py::test_archive_that_returns_corrupt_bytes[close]`; it fails without the
   fix.
 - **Cost:** none.

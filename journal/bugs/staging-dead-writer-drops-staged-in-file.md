@@ -9,5 +9,5 @@ State: fixed
   [the restart](staging-stage-in-restores-deleted-checkpoint-file.md) took its absence for a removal.
 - **Fix:** The manifest names the omitted files, and a restart stages in the input with those paths.
 - **Test:** `test_stage_in_has_the_files_that_a_commit_omits_for_their_dead_writer` in
-  `tests/cluster/test_checkpoint_restarts.py`.
+  `tests/cluster/checkpoint/test_checkpoint_restarts.py`.
 - **Cost:** The manifest has the new record `omitted`. Beside such an input, removed directories return empty.

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** `compute_input_digest` hashed all paths, whatever the rules said.
 - **Fix:** It hashes only the paths that both the stage-in and the checkpoint select.
 - **Test:** `test_excluded_input_does_not_restore_a_deleted_checkpoint_file` in
-  `tests/cluster/test_checkpoint_restarts.py`.
+  `tests/cluster/checkpoint/test_checkpoint_restarts.py`.
 - **Cost:** None.

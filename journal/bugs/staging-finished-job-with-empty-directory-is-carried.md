@@ -10,7 +10,7 @@ State: fixed
 - **Fix:** The commit that removes the last file marks the manifest as `emptied`, and for reports its directories are
   then no progress. A checkpoint in which no commit ever had a file still counts as progress: it cannot be told from
   that of a program that records its steps with `mkdir`.
-- **Test:** `test_finished_job_with_an_empty_subdirectory_is_not_carried` in `tests/cluster/test_resumed_reports.py`,
+- **Test:** `test_finished_job_with_an_empty_subdirectory_is_not_carried` in `tests/cluster/checkpoint/test_resumed_reports.py`,
   seen to fail without the fix, and `test_job_that_records_its_progress_with_directories_is_carried`.
 - **Cost:** One more field in the manifest.
 - **Rejected:** Counting only files would silently drop the earlier results from the report of such a program.

@@ -8,6 +8,6 @@ State: fixed
   the first pass: 4294967296 in a failed run, whose directory had 4294967297. The recovery took it for a later one.
 - **Fix:** It is the number of that pass.
 - **Test:** `test_restart_publishes_a_directory_that_a_symlink_has_replaced` in
-  `tests/cluster/test_staging_known_bugs.py`. It meets the race only by chance.
+  `tests/cluster/staging/test_staging_known_bugs.py`. It meets the race only by chance.
 - **Cost:** None.
 - **Failed attempts:** A simulated and a real job that write the marker at once both passed without the fix.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** If the records of a pass could not be read, its counts replaced those of all passes.
 - **Fix:** The earlier records and counts stay. See also [the hidden
   failures](staging-full-tmpdir-hides-failures.md).
-- **Test:** `tests/cluster/test_archive_faults.py::test_failure_survives_a_retry_with_a_full_temporary_directory`;
+- **Test:** `tests/cluster/staging/test_archive_faults.py::test_failure_survives_a_retry_with_a_full_temporary_directory`;
   it fails without the fix.
 - **Cost:** none.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The records existed only in a temporary file, whose error was ignored.
 - **Fix:** Records that the file does not take stay in memory. The file is created with `O_TMPFILE` where that
   works, so a kill leaves no name.
-- **Test:** `tests/cluster/test_archive_faults.py::test_full_temporary_directory_hides_no_failure`; it fails without
+- **Test:** `tests/cluster/staging/test_archive_faults.py::test_full_temporary_directory_hides_no_failure`; it fails without
   the fix.
 - **Cost:** memory of about each path's length plus 25 bytes while `$TMPDIR` is full.

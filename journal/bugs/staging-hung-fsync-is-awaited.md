@@ -9,7 +9,7 @@ State: fixed
   less than 2 s, other nodes take over. Such a probe can wait behind the node's own writeback, which would bring
   [the repeated copies of a slow `fsync`](staging-slow-fsync-is-taken-for-hang.md) back. So each such verdict doubles
   the 60 s on all nodes.
-- **Test:** `DrainContinuesIfOnlyFsyncHangsOnOneNode` in `tests/staging/mount_handover_test.cc`, which failed without the
+- **Test:** `DrainContinuesIfOnlyFsyncHangsOnOneNode` in `tests/unit/staging/mount_handover_test.cc`, which failed without the
   fix. `FsyncThatIsSlowBehindEachNodesOwnWritebackEndsAfterFewCopies` makes 40 copies without the doubling.
 - **Cost:** A file whose `fsync` delays all others of its node for over 90 s is copied again: at most twice for 200 s.
   The fifth node in turn that hangs this way is awaited for longer than the default `--archive-timeout`. On NFS, a hung

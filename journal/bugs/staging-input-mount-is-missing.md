@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Only stage-outs checked the mount.
 - **Fix:** Stage-ins and imports check it too. If a node lacks it at the start, the stage-in is blocking, and the
   other nodes do its work.
-- **Test:** `tests/cluster/test_unmounted_node.py::test_empty_mount_point_is_not_taken_for_the_input`; it fails
+- **Test:** `tests/cluster/lifecycle/test_unmounted_node.py::test_empty_mount_point_is_not_taken_for_the_input`; it fails
   without the fix.
 - **Cost:** one cached `statx` for each archive call, and about 100 bytes for each pending directory; not measured.

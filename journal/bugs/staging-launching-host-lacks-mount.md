@@ -8,7 +8,7 @@ State: fixed
   coordinator.
 - **Fix:** All nodes describe the mount first. If one has a mount that covers the directory that this host sees, the
   command fails before COMMAND starts. No majority is needed.
-- **Test:** `tests/cluster/test_unmounted_node.py::test_job_does_not_start_if_only_other_hosts_have_the_mount`; it
+- **Test:** `tests/cluster/lifecycle/test_unmounted_node.py::test_job_does_not_start_if_only_other_hosts_have_the_mount`; it
   fails without the fix.
 - **Cost:** one call to each node for each directory; not measured. If the local view is a local file system, a
   silent node delays the start by up to a minute.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** `mayfly run` looks for the checkpoint itself, but its host was compared with the nodes only if it was
   one.
 - **Fix:** With a checkpoint it is always compared.
-- **Test:** `tests/cluster/test_unmounted_node.py::test_login_host_without_the_mount_does_not_restart_a_checkpoint`;
+- **Test:** `tests/cluster/lifecycle/test_unmounted_node.py::test_login_host_without_the_mount_does_not_restart_a_checkpoint`;
   it fails without the fix.
 - **Cost:** none.

@@ -10,5 +10,5 @@ State: fixed
 - **Fix:** If the probe fails, lookups decide: names that are listed with their exact spelling are distinct, and so is
   one missing name for each round, once no plain name is missing.
 - **Test:** `test_non_ascii_directories_in_an_unwritable_parent_are_filled` in
-  `tests/cluster/test_archive_permissions.py`; `PrecopyTest.NonAsciiNameIsPublishedWithoutAScratchDirectory`.
+  `tests/cluster/staging/test_archive_permissions.py`; `PrecopyTest.NonAsciiNameIsPublishedWithoutAScratchDirectory`.
 - **Cost:** In that case, the names of the directory are in memory, and each new non-ASCII one takes a retry.

@@ -12,7 +12,7 @@ State: fixed
   attributes of similar paths of different transfers, and reads those that are equal. A recovery asks the archive
   before it replaces a file that has the attributes of one that it has published. A third spelling, which used to be
   given up, gets a further partial directory.
-- **Test:** `tests/cluster/test_archive_case.py`: `test_names_with_one_normal_form_fail_the_job`,
+- **Test:** `tests/cluster/staging/test_archive_case.py`: `test_names_with_one_normal_form_fail_the_job`,
   `test_checkpoint_files_with_one_normal_form_fail_the_job` and
   `test_recovery_keeps_all_files_whose_names_differ_only_in_case`.
 - **Cost:** About 15 calls for each directory with such a name, and a `stat` for each recovered file. In a folding

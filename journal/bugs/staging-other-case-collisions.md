@@ -10,5 +10,5 @@ State: fixed
   replaced the other. A checkpoint and a recovery probe the archive when they meet such paths. The commit then
   fails, and the recovery sets the second precopy aside and fails.
 - **Test:** `test_other_collisions_fail_the_job` and `test_recovery_keeps_all_files_whose_names_differ_only_in_case`
-  in `tests/cluster/test_archive_case.py`.
+  in `tests/cluster/staging/test_archive_case.py`.
 - **Cost:** One hash for each path. [Unicode normalization](staging-normalization-collisions.md) is not covered.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The directory was created with the first user's umask.
 - **Fix:** It gets the permissions of `ARCHIVE_DIR`. Each job's subdirectory stays private. An existing one needs a
   `chmod`.
-- **Test:** `tests/cluster/test_staging_paths.py::test_partial_directory_is_as_accessible_as_its_parent`; it fails
+- **Test:** `tests/cluster/staging/test_staging_paths.py::test_partial_directory_is_as_accessible_as_its_parent`; it fails
   without the fix.
 - **Cost:** none.

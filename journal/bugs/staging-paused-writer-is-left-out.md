@@ -8,7 +8,7 @@ State: fixed
   stage-out` accepted with a warning. After the node had resumed, nothing showed its handle until the next write.
 - **Fix:** Only a reported close ends a registration without a mark, and no stage-out accepts that mark. A node that
   rejoins registers again for each file that it has open for writing.
-- **Test:** `tests/cluster/test_killed_writers.py::test_stage_out_fails_for_a_file_that_a_paused_node_has_open`,
+- **Test:** `tests/cluster/staging/test_killed_writers.py::test_stage_out_fails_for_a_file_that_a_paused_node_has_open`,
   `InterruptionTest.PollDoesNotHideAnUnmodifiedHandle` and
   `InterruptionTest.ResumedNodeIsAWriterAgainUntilItCloses`.
 - **Cost:** One message for each such file after a rejoin. During the pause, a later writer still replaces the mark

@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** An absolute target becomes relative to the link's directory, and the precopy was reused under the
   directory's new name.
 - **Fix:** The precopy of a symlink is current only in the directory path that it was made for.
-- **Test:** `tests/cluster/test_recover.py::test_precopied_symlink_keeps_its_target_when_its_directory_is_renamed`.
+- **Test:** `tests/cluster/checkpoint/test_recover.py::test_precopied_symlink_keeps_its_target_when_its_directory_is_renamed`.
 - **Cost:** 8 bytes for each precopy. A kill within the pass that finds the rename can still leave the old target.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** A file with the contents of a precopy counted as that precopy.
 - **Fix:** The precopy replaces it if their modes or mtimes differ, unless it is a later file or the precopy may not be
   published.
-- **Test:** `tests/cluster/test_recover.py::test_existing_file_with_equal_contents_gets_the_mode_of_the_result`.
+- **Test:** `tests/cluster/checkpoint/test_recover.py::test_existing_file_with_equal_contents_gets_the_mode_of_the_result`.
 - **Cost:** As after a stage-out, the name has a new inode, so it loses the old one's owner and hard links, also without
   `--replace`.

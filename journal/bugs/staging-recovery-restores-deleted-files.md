@@ -11,7 +11,7 @@ State: open
   in a job that has not deleted the file, and there the file must be recovered. Most files of a dead node no longer
   return; see [the takeover](staging-dead-node-keeps-deleted-files.md) and
   [open results](staging-open-result-keeps-deleted-files.md).
-- **Test:** `tests/staging/committed_results_test.cc`, `RecoveryOmitsAFileThatWasJustDeleted`, expected to fail.
+- **Test:** `tests/unit/staging/committed_results_test.cc`, `RecoveryOmitsAFileThatWasJustDeleted`, expected to fail.
 - **Cost:** None.
 - **Failed attempts:** Reasoned and rejected: making each deletion of a saved result wait for the archive. One that
   hangs or is full would then stop or fail the program's `unlink` and `rename`.

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** The report was set aside only after those steps.
 - **Fix:** The command sets it aside first.
 - **Test:**
-  `tests/cluster/test_job_reports.py::test_stage_out_command_without_a_store_sets_the_earlier_report_aside`; it
+  `tests/cluster/staging/test_job_reports.py::test_stage_out_command_without_a_store_sets_the_earlier_report_aside`; it
   fails without the fix.
 - **Cost:** none.

@@ -8,7 +8,7 @@ State: fixed
   running copies. Other copies took the space that one had freed.
 - **Fix:** In a store that is over 80% full, the old version is unlinked first. A copy that has freed space retries
   `ENOSPC` for 1.5 s.
-- **Test:** `tests/cluster/test_staging.py::test_stage_in_can_be_repeated_in_a_nearly_full_store`; it was not run on
+- **Test:** `tests/cluster/staging/test_staging.py::test_stage_in_can_be_repeated_in_a_nearly_full_store`; it was not run on
   the faulty commit.
 - **Cost:** such a file is missing during its copy, and after a failed one.
 - **Failed attempts:** The first fix [truncated the old inode](staging-stage-in-truncates-open-file.md), and did so

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** Jobs are always recovered newest first. Each claims its paths, and older precopies for those are set
   aside. Journals are removed oldest first, and a newer job's stay while an older one has failed. `--replace` also
   keeps a replaced file that was written after the precopy.
-- **Test:** `tests/cluster/test_recover.py::test_newest_job_keeps_a_contested_name_in_later_recoveries` and
+- **Test:** `tests/cluster/checkpoint/test_recover.py::test_newest_job_keeps_a_contested_name_in_later_recoveries` and
   `test_file_that_is_newer_than_the_precopy_is_kept_when_it_is_replaced`; both fail without the fix.
 - **Cost:** losing versions stay in `.mayfly-partial` until the user removes them.

@@ -10,6 +10,6 @@ State: fixed
 - **Fix:** `REPORT.carried-index` names the attempt that wrote it and the one before. If the manifest's owner is
   neither, the restart takes only the checkpoint's result list and the reports with that owner's label. An index of an
   earlier release names none, and counts as the job's own.
-- **Test:** `test_report_omits_a_failed_job_with_another_checkpoint` in `tests/cluster/test_resumed_reports.py`; seen
+- **Test:** `test_report_omits_a_failed_job_with_another_checkpoint` in `tests/cluster/checkpoint/test_resumed_reports.py`; seen
   to fail without the fix.
 - **Cost:** Two more lines in the index.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Whatever report had the path in the manifest counted as the previous attempt's.
 - **Fix:** The label of a job ends with 16 bits of the manifest's owner, and a finished report with another label is
   not carried. The checkpoint's result list has the attempt's own lines.
-- **Test:** `test_report_of_an_unrelated_job_is_not_carried` in `tests/cluster/test_resumed_reports.py`.
+- **Test:** `test_report_of_an_unrelated_job_is_not_carried` in `tests/cluster/checkpoint/test_resumed_reports.py`.
 - **Cost:** None. The tester had not recorded the commands; this sequence comes from reading the source. Two jobs with
   different checkpoints and one `--report` [still share `REPORT.carried`](staging-report-carries-unfinished-job.md).

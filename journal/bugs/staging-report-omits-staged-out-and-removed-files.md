@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** In a job with a checkpoint, the nodes record each file that a `mayfly stage-out` publishes below a
   stage-out's archive directory, in that stage-out's precopy directory. The final report and a recovery add those
   files that the archive still has unchanged.
-- **Test:** `tests/cluster/test_resumed_reports.py::test_report_has_a_result_that_was_staged_out_and_removed`; seen to
+- **Test:** `tests/cluster/checkpoint/test_resumed_reports.py::test_report_has_a_result_that_was_staged_out_and_removed`; seen to
   fail without the fix.
 - **Cost:** One more synced append for each batch of such a command. A `mayfly run` on a host without the results'
   mount does not find the records.

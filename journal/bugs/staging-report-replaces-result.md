@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Nothing compared the paths.
 - **Fix:** The paths of the report, the checksum list and the summaries are reserved. A result with such a path
   fails, and `mayfly run` saves it in a partial directory.
-- **Test:** `tests/cluster/test_staging_paths.py::test_results_with_the_paths_of_reports_are_saved_elsewhere`; it
+- **Test:** `tests/cluster/staging/test_staging_paths.py::test_results_with_the_paths_of_reports_are_saved_elsewhere`; it
   fails without the fix.
 - **Cost:** none.

@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Conflicts were searched only among the files of stage-outs.
 - **Fix:** A stage-out or recovery that meets a checkpoint of its job fails each result that has the name of a
   committed entry, in any spelling. A stage-in leaves the checkpoint out if a stage-out would copy it back.
-- **Test:** `test_result_does_not_replace_a_checkpoint_file` in `tests/cluster/test_archive_case.py`;
-  `test_directory_that_is_staged_in_and_out_keeps_its_checkpoint` in `tests/cluster/test_checkpoint_restarts.py`.
+- **Test:** `test_result_does_not_replace_a_checkpoint_file` in `tests/cluster/staging/test_archive_case.py`;
+  `test_directory_that_is_staged_in_and_out_keeps_its_checkpoint` in `tests/cluster/checkpoint/test_checkpoint_restarts.py`.
 - **Cost:** Results cannot share a subdirectory of the checkpoint's `ARCHIVE_DIR` with it.

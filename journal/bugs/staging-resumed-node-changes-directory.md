@@ -6,7 +6,7 @@ State: open
 - **Symptom:** It completes the one system call that it had decided on. No file changes.
 - **Cause:** The archive cannot refuse an evicted node.
 - **Fix:** none is known: POSIX has no way to fence a create in, or a `chmod` of, a directory that stays in use.
-- **Test:** `tests/cluster/test_staging_known_bugs.py::test_resumed_node_leaves_the_mtime_of_a_directory_alone`, an
+- **Test:** `tests/cluster/staging/test_staging_known_bugs.py::test_resumed_node_leaves_the_mtime_of_a_directory_alone`, an
   expected failure.
 - **Cost:** none.
 - **Failed attempts:** Reasoned and rejected. The resumed node cannot restore the mtime: the store may be gone, and a later

@@ -7,6 +7,6 @@ State: fixed
   runs).
 - **Cause:** The existing inode was truncated and rewritten.
 - **Fix:** Each copy is a new inode; see [the cancelled stage-in](staging-cancelled-stage-in-deletes-file.md).
-- **Test:** `tests/cluster/test_staging_paths.py::test_stage_in_leaves_the_other_names_of_a_replaced_file_alone`; it
+- **Test:** `tests/cluster/staging/test_staging_paths.py::test_stage_in_leaves_the_other_names_of_a_replaced_file_alone`; it
   fails without the fix.
 - **Cost:** see there.

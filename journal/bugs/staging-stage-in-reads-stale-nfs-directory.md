@@ -9,6 +9,6 @@ State: fixed
 - **Fix:** A node forgets its revalidations when it gets the first work of a transfer. A failed lookup was already
   repeated without the cache. A server whose change attribute is a coarse timestamp can still hide a change from all
   programs.
-- **Test:** `tests/cluster/test_staging_sources.py::test_each_stage_in_revalidates_the_path_of_its_source`. It
+- **Test:** `tests/cluster/staging/test_staging_sources.py::test_each_stage_in_revalidates_the_path_of_its_source`. It
   checks the system calls, not an NFS client.
 - **Cost:** One `statx` for each level of the path, node and transfer.

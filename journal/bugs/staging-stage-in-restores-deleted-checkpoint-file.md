@@ -9,7 +9,7 @@ State: fixed
 - **Fix:** A commit records a digest of the input's paths in its directory. If that is unchanged at a restart, the
   stage-in leaves out what the checkpoint's rules select.
 - **Test:** `test_stage_in_does_not_restore_a_deleted_checkpoint_file` and
-  `test_stage_in_has_the_files_that_no_commit_has_seen` in `tests/cluster/test_checkpoint_restarts.py`.
+  `test_stage_in_has_the_files_that_no_commit_has_seen` in `tests/cluster/checkpoint/test_checkpoint_restarts.py`.
 - **Cost:** `mayfly run` lists that part of the input. If it cannot, or the user has changed its paths, all of it is
   staged in again. If the checkpoint has rules, a removed directory returns, because it may hold excluded files.
 - **Failed attempts:** Taking any manifest with entries for such a commit omitted input that no commit had seen,

@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** [An earlier fix](staging-repeated-stage-in-fills-store.md) truncated the replaced inode to free its
   space at once.
 - **Fix:** It is only unlinked.
-- **Test:** `tests/cluster/test_staging.py::test_stage_in_can_be_repeated_in_a_nearly_full_store`; it fails without
+- **Test:** `tests/cluster/staging/test_staging.py::test_stage_in_can_be_repeated_in_a_nearly_full_store`; it fails without
   the fix.
 - **Cost:** none.

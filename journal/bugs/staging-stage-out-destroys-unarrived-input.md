@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** Only the options of `mayfly run` were checked for an overlap, and only through symlinks.
 - **Fix:** That check also sees bind mounts. The plan names the imported directories, and `mayfly stage-out` waits
   for the import if it overlaps one. It refuses if a file there has failed or cannot arrive.
-- **Test:** `tests/cluster/test_staging_paths.py::test_stage_out_keeps_input_that_has_not_arrived`; it fails without
+- **Test:** `tests/cluster/staging/test_staging_paths.py::test_stage_out_keeps_input_that_has_not_arrived`; it fails without
   the fix.
 - **Cost:** such a command waits for the whole input.

@@ -7,7 +7,7 @@ State: open
 - **Cause:** The sticky bit marks a read-only directory that is still being filled.
 - **Fix:** none yet. `mkdir` can set no other marker atomically, and a `chmod` after it clears an inherited setgid
   bit for users outside the group.
-- **Test:** `tests/cluster/test_staging_known_bugs.py::test_existing_sticky_directory_keeps_its_mode`, an expected
+- **Test:** `tests/cluster/staging/test_staging_known_bugs.py::test_existing_sticky_directory_keeps_its_mode`, an expected
   failure.
 - **Cost:** none.
 - **Failed attempts:** A hidden marker file beside the directory, created before it, passed that test. But an

@@ -8,6 +8,6 @@ State: fixed
   store never receives.
 - **Fix:** A new directory needs no wait. If input cannot arrive, only the files whose names exist in the archive
   fail.
-- **Test:** `tests/cluster/test_staging_paths.py::test_sole_survivor_stages_out_beside_input_that_cannot_arrive`; it
+- **Test:** `tests/cluster/staging/test_staging_paths.py::test_sole_survivor_stages_out_beside_input_that_cannot_arrive`; it
   was not run on the faulty commit.
 - **Cost:** none.

@@ -9,5 +9,5 @@ State: fixed
 - **Fix:** It reads only paths with equal attributes, and tells unreadable ones apart by their inode numbers or those
   of their ancestors.
 - **Test:** `test_unreadable_result_is_no_conflict_with_one_in_another_case` in
-  `tests/cluster/test_archive_permissions.py`.
+  `tests/cluster/staging/test_archive_permissions.py`.
 - **Cost:** None.

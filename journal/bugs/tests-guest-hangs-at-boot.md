@@ -11,7 +11,7 @@ State: fixed
   The console of the failed run has no stack, so that it was this hang is inferred.
 - **Fix:** The tests unpack QEMU 10.0 from Debian's backports, as they do their kernels. It passed 4 of 4 such
   runs.
-- **Test:** `tests/cluster/test_guest.py::test_guest_survives_patching_of_running_kernel_code`.
+- **Test:** `tests/cluster/page_cache/test_guest.py::test_guest_survives_patching_of_running_kernel_code`.
 - **Cost:** One more download, and a test of 18 s.
 - **Failed attempts:** `-accel tcg,thread=single` also passed, with all guest tests. It was rejected because
   the guest's processors then never run at once, which hides races; the longest test took 97 s against 76 s.

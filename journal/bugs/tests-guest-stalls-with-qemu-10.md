@@ -8,6 +8,6 @@ State: fixed
   on 32 cores did not repeat it.
 - **Fix:** Only the harness's reaction. A boot that has not reached the command after 90 s is repeated, and its console
   becomes a warning. A command never runs twice, so a hang after its start still fails the test.
-- **Test:** `tests/cluster/test_guest.py::test_failed_boot_is_repeated`, with a paused emulator.
+- **Test:** `tests/cluster/page_cache/test_guest.py::test_failed_boot_is_repeated`, with a paused emulator.
 - **Cost:** One more boot in each run.
 - **Failed attempts:** None. `tsc=reliable` stayed out, since none of the inspected boots marked its TSC as unstable.

@@ -14,7 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/system.h"
-#include "fuse/descriptor_table.h"
+#include "frontend/fuse/inspection/descriptor_table.h"
 
 namespace mayfly {
 namespace {

@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "cluster/placement/view.h"
 #include "daemon/launcher_loss.h"
 #include "daemon/mount_block.h"
 #include "daemon/node_checks.h"
 #include "daemon/running_marker.h"
 #include "daemon/srun_link.h"
-#include "placement/view.h"
-#include "runtime/socket.h"
-#include "staging/paths.h"
+#include "runtime/tcp/socket.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

@@ -11,8 +11,8 @@
 #include "base/codec.h"
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
-#include "fuse/mount.h"
-#include "fuse/mount_watchdog.h"
+#include "frontend/fuse/mount/mount.h"
+#include "frontend/fuse/mount/mount_watchdog.h"
 
 namespace mayfly {
 namespace {

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "daemon/control_messages.h"
-#include "runtime/rendezvous_link.h"
-#include "runtime/socket.h"
+#include "runtime/rendezvous/rendezvous_link.h"
+#include "runtime/tcp/socket.h"
 
 namespace mayfly {
 

@@ -11,9 +11,9 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "replication/traffic_counters.h"
-#include "runtime/address.h"
-#include "staging/discarded_paths.h"
-#include "staging/job_ending.h"
+#include "runtime/tcp/address.h"
+#include "staging/job/discarded_paths.h"
+#include "staging/job/job_ending.h"
 
 namespace mayfly {
 

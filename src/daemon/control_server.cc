@@ -7,8 +7,8 @@
 #include <mutex>
 
 #include "daemon/system.h"
-#include "runtime/rendezvous_link.h"
-#include "runtime/socket.h"
+#include "runtime/rendezvous/rendezvous_link.h"
+#include "runtime/tcp/socket.h"
 
 namespace mayfly {
 namespace {

@@ -9,7 +9,7 @@
 #include "base/codec.h"
 #include "base/file_descriptor.h"
 #include "daemon/control_messages.h"
-#include "runtime/secret.h"
+#include "runtime/tcp/secret.h"
 
 namespace mayfly {
 

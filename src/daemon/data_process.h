@@ -2,7 +2,7 @@
 
 #include "daemon/control_messages.h"
 #include "daemon/data_server.h"
-#include "fuse/mount.h"
+#include "frontend/fuse/mount/mount.h"
 
 namespace mayfly {
 

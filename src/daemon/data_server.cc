@@ -4,21 +4,21 @@
 
 #include <ctime>
 
+#include "cluster/membership/factory.h"
 #include "daemon/background_log.h"
 #include "daemon/control_server.h"
 #include "daemon/node_checks.h"
 #include "daemon/store_access.h"
-#include "fs/handle_charges.h"
-#include "fs/write_behind.h"
-#include "fuse/server.h"
-#include "ipc/server.h"
-#include "membership/factory.h"
+#include "frontend/fuse/mount/server.h"
+#include "frontend/ipc/server.h"
+#include "frontend/s3/server.h"
+#include "fs/api/handle_charges.h"
+#include "fs/io/write_behind.h"
 #include "node/node.h"
-#include "runtime/tcp_transport.h"
-#include "s3/server.h"
-#include "staging/posix_archive.h"
-#include "staging/service.h"
-#include "staging/thread_pool.h"
+#include "runtime/tcp/tcp_transport.h"
+#include "staging/archive/posix_archive.h"
+#include "staging/archive/thread_pool.h"
+#include "staging/transfer/service.h"
 #include "storage/file_disk.h"
 
 namespace mayfly {

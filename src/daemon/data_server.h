@@ -3,8 +3,8 @@
 #include "daemon/listeners.h"
 #include "daemon/node_resources.h"
 #include "daemon/system.h"
-#include "fuse/mount.h"
-#include "runtime/rendezvous.h"
+#include "frontend/fuse/mount/mount.h"
+#include "runtime/rendezvous/rendezvous.h"
 
 namespace mayfly {
 

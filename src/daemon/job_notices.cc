@@ -9,7 +9,7 @@
 
 #include "daemon/slurm_client.h"
 #include "daemon/system.h"
-#include "staging/detached_call.h"
+#include "staging/transfer/detached_call.h"
 
 namespace mayfly {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
-#include "staging/plan_guard.h"
+#include "staging/job/plan_guard.h"
 
 namespace mayfly {
 namespace {

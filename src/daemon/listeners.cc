@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "runtime/socket.h"
+#include "runtime/tcp/socket.h"
 
 namespace mayfly {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "staging/paths.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

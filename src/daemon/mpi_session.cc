@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "daemon/system.h"
-#include "staging/paths.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

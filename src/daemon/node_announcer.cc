@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/stoppable_sleep.h"
-#include "runtime/rendezvous.h"
+#include "runtime/rendezvous/rendezvous.h"
 
 namespace mayfly {
 namespace {

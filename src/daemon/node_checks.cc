@@ -1,8 +1,8 @@
 #include "daemon/node_checks.h"
 
 #include "daemon/system.h"
-#include "runtime/socket.h"
-#include "runtime/tcp_transport.h"
+#include "runtime/tcp/socket.h"
+#include "runtime/tcp/tcp_transport.h"
 #include "storage/file_disk.h"
 
 namespace mayfly {

@@ -6,8 +6,8 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "runtime/address.h"
-#include "staging/archive_limits.h"
+#include "runtime/tcp/address.h"
+#include "staging/archive/archive_limits.h"
 
 namespace mayfly {
 

@@ -10,7 +10,7 @@
 #include <absl/strings/str_split.h>
 
 #include "daemon/system.h"
-#include "staging/detached_call.h"
+#include "staging/transfer/detached_call.h"
 
 namespace mayfly {
 namespace {

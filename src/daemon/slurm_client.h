@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "daemon/spawned_process.h"
-#include "staging/job_ending.h"
+#include "staging/job/job_ending.h"
 
 namespace mayfly {
 

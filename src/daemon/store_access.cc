@@ -4,7 +4,7 @@
 #include <random>
 
 #include "daemon/system.h"
-#include "staging/paths.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

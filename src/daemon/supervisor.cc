@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/stoppable_sleep.h"
+#include "cluster/membership/leases/exit_notice.h"
 #include "daemon/background_log.h"
 #include "daemon/bring_up.h"
 #include "daemon/control_server.h"
@@ -16,8 +17,7 @@
 #include "daemon/node_announcer.h"
 #include "daemon/oom_priority.h"
 #include "daemon/processes.h"
-#include "membership/exit_notice.h"
-#include "runtime/tcp_transport.h"
+#include "runtime/tcp/tcp_transport.h"
 
 namespace mayfly {
 namespace {

@@ -16,7 +16,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "fuse/descriptor_table.h"
+#include "frontend/fuse/inspection/descriptor_table.h"
 
 namespace mayfly {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "daemon/options.h"
 #include "daemon/system.h"
-#include "runtime/rendezvous.h"
+#include "runtime/rendezvous/rendezvous.h"
 
 namespace mayfly {
 namespace {

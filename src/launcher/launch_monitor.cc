@@ -23,8 +23,8 @@
 #include "launcher/srun_options.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
-#include "runtime/socket.h"
-#include "staging/paths.h"
+#include "runtime/tcp/socket.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

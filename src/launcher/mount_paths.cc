@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "fuse/mount_watchdog.h"
+#include "frontend/fuse/mount/mount_watchdog.h"
 
 namespace mayfly {
 

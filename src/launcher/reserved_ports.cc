@@ -9,7 +9,7 @@
 #include <absl/strings/str_split.h>
 
 #include "daemon/processes.h"
-#include "runtime/socket.h"
+#include "runtime/tcp/socket.h"
 
 namespace mayfly {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "runtime/address.h"
+#include "runtime/tcp/address.h"
 
 namespace mayfly {
 

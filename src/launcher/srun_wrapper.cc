@@ -6,13 +6,13 @@
 
 #include <absl/strings/str_split.h>
 
+#include "client/preload/srun_variables.h"
 #include "daemon/slurm_client.h"
 #include "daemon/srun_link.h"
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
 #include "launcher/srun_options.h"
-#include "preload/srun_variables.h"
-#include "staging/paths.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

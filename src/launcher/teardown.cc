@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "daemon/system.h"
-#include "staging/paths.h"
+#include "staging/transfer/paths.h"
 
 namespace mayfly {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "fs/file_system.h"
-#include "fs/locality_options.h"
-#include "membership/membership.h"
-#include "metadata/inode_hint.h"
-#include "placement/layout.h"
+#include "cluster/membership/membership.h"
+#include "cluster/placement/layout.h"
+#include "fs/api/file_system.h"
+#include "fs/api/locality_options.h"
+#include "metadata/protocol/inode_hint.h"
 #include "replication/traffic_counters.h"
 #include "rpc/endpoint.h"
 #include "storage/memory_budget.h"
@@ -22,7 +22,7 @@ struct NodeOptions {
   Layout layout;
   MemoryBudget budget;
   Duration io_timeout = 60s;
-  /// Zeroed memory for cached file data (see fs/block_table.h). It must outlive the node.
+  /// Zeroed memory for cached file data (see fs/cache/block_table.h). It must outlive the node.
   std::span<std::byte> block_cache_region;
   /// Enables migrations, scrubbing and retirement. Directed tests clear it to keep each copy as it
   /// is.

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "placement/view.h"
-#include "replication/page_export.h"
+#include "cluster/placement/view.h"
+#include "replication/stream/page_export.h"
 #include "rpc/transport.h"
 
 namespace mayfly {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "membership/membership.h"
-#include "placement/layout.h"
+#include "cluster/membership/membership.h"
+#include "cluster/placement/layout.h"
 #include "replication/traffic_counters.h"
 #include "rpc/endpoint.h"
 #include "storage/memory_budget.h"

@@ -5,7 +5,7 @@ endif()
 
 # The parser and the codec are compiled again here, with coverage instrumentation.
 add_executable(wire_fuzzer wire_fuzzer.cc ${PROJECT_SOURCE_DIR}/src/base/codec.cc
-                           ${PROJECT_SOURCE_DIR}/src/runtime/frame_parser.cc)
+                           ${PROJECT_SOURCE_DIR}/src/runtime/tcp/frame_parser.cc)
 target_compile_options(wire_fuzzer PRIVATE -fsanitize=fuzzer -O1)
 target_link_options(wire_fuzzer PRIVATE -fsanitize=fuzzer)
 target_link_libraries(wire_fuzzer PRIVATE mayfly_metadata mayfly_runtime_support)

@@ -1,5 +1,3 @@
-add_subdirectory(checker)
-
 mayfly_add_library(simulator mayfly_checker mayfly_membership mayfly_node mayfly_support)
 mayfly_add_test(simulator mayfly_simulator)
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "simulator/checker/checks.h"
+#include "checker/checks.h"
 
 namespace mayfly {
 

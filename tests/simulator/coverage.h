@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "simulator/checker/history.h"
+#include "checker/history.h"
 
 namespace mayfly {
 

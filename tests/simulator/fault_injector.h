@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "simulator/checker/history.h"
+#include "checker/history.h"
 #include "simulator/coverage.h"
 #include "simulator/scenario.h"
 

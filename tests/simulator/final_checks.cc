@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/import_records.h"
+#include "metadata/protocol/import_records.h"
 #include "simulator/recorder.h"
 
 namespace mayfly {

@@ -3,7 +3,7 @@
 // Checks of a healed cluster without clients. They record their operations in `history`, so the
 // history checks then compare the final state with everything that was acknowledged.
 
-#include "simulator/checker/history.h"
+#include "checker/history.h"
 #include "simulator/simulated_cluster.h"
 
 namespace mayfly {

@@ -1,7 +1,7 @@
 #include "simulator/imported_input.h"
 
-#include "fs/import_control.h"
-#include "metadata/import_records.h"
+#include "fs/imports/import_control.h"
+#include "metadata/protocol/import_records.h"
 #include "simulator/workload.h"
 
 namespace mayfly {

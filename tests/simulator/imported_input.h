@@ -1,7 +1,7 @@
 #pragma once
 
-#include "metadata/import_source.h"
-#include "simulator/checker/history.h"
+#include "checker/history.h"
+#include "metadata/imports/import_source.h"
 #include "simulator/scenario.h"
 
 namespace mayfly {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "simulator/checker/history.h"
+#include "checker/history.h"
 #include "simulator/simulated_cluster.h"
 
 namespace mayfly {

@@ -5,10 +5,10 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
-#include "fs/import_control.h"
-#include "metadata/users.h"
-#include "replication/space.h"
-#include "simulator/checker/checks.h"
+#include "checker/checks.h"
+#include "fs/imports/import_control.h"
+#include "metadata/files/users.h"
+#include "replication/space/space.h"
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
 #include "simulator/imported_input.h"

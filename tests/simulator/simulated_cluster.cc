@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "base/verify.h"
-#include "membership/exit_notice.h"
-#include "membership/factory.h"
+#include "cluster/membership/factory.h"
+#include "cluster/membership/leases/exit_notice.h"
 #include "simulator/shard_contents.h"
 
 namespace mayfly {

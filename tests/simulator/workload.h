@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "simulator/checker/history.h"
+#include "checker/history.h"
 #include "simulator/scenario.h"
 
 namespace mayfly {

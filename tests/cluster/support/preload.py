@@ -10,7 +10,7 @@ PRELOAD_LIBRARY = str((BIN_DIRECTORY / "../lib/libmayfly_preload.so").resolve())
 
 
 def run_test_program(store, command_prefix, program, test_filter="*"):
-    """Runs a program whose tests use the fixture of tests/preload/store_fixture.h."""
+    """Runs a program whose tests use the fixture of tests/unit/preload/store_fixture.h."""
     directories = {
         "MAYFLY_TEST_DIRECTORY": store.mounts[0],
         "MAYFLY_TEST_PEER_DIRECTORY": store.mounts[1],

@@ -1,0 +1,154 @@
+#include "cli/job/command_process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cli/exit_codes.h"
+#include "cli/job/command_workers.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+/// A scheduler signals the processes of a job one by one, within this time.
+constexpr Duration kSignalDeliveryTime = 100ms;
+
+bool has_terminal() { return FileDescriptor(::open("/dev/tty", O_RDONLY | O_CLOEXEC)).get() >= 0; }
+
+class CommandSupervisor {
+ public:
+  CommandSupervisor(const TerminationSignals& signals, const CommandOptions& options)
+      : termination_signals_(signals), options_(options) {}
+
+  Result<CommandOutcome> run_to_end(const CommandLine& words) {
+    // COMMAND could not install its handler before a pending signal killed it.
+    while (const int number = user_signals_.take_signal()) {
+      report_error(make_error(EINTR, "ignoring signal {}, which preceded COMMAND", number), 0);
+    }
+    ASSIGN_OR_RETURN(command_, SpawnedProcess::start(words, {.has_own_group = has_own_group_,
+                                                             .before_exec = options_.before_exec}));
+    if (!has_own_group_) workers_.emplace(command_->get_pid());
+    while (!command_->has_exited()) supervise_briefly();
+    // A signal to all processes may have ended COMMAND before it was handled here.
+    if (has_signal()) forward_signals();
+    while (is_terminating() && get_steady_time() < kill_time_ && has_workers()) {
+      supervise_briefly();
+    }
+    if (is_terminating()) signal_all_processes(SIGKILL);
+    ending_.has_exited = !command_->was_killed();
+    return CommandOutcome{command_->get_exit_code(), ending_};
+  }
+
+ private:
+  bool is_terminating() const { return kill_time_ != kNoDeadline; }
+
+  bool has_workers() {
+    return workers_ ? !workers_->find_processes().empty() : command_->has_group_members();
+  }
+
+  void signal_all_processes(int number) {
+    const std::set<pid_t> pids = workers_ ? workers_->find_processes() : std::set<pid_t>();
+    command_->send_signal(number);
+    for (const pid_t pid : pids) {
+      ::kill(pid, number);
+      ::kill(pid, SIGCONT);
+    }
+  }
+
+  static int64_t get_steady_time_ns() { return get_steady_time().time_since_epoch() / 1ns; }
+
+  void start_grace_period(int64_t signal_time_ns) {
+    ending_.record_signal(signal_time_ns);
+    kill_time_ = std::min(kill_time_, get_steady_time() + options_.grace_period);
+  }
+
+  bool has_signal() {
+    return termination_signals_.is_pending() || user_signals_.is_pending() ||
+           group_probe_.has_received_signal() || job_probe_.has_received_signal();
+  }
+
+  void supervise_briefly() {
+    wait_for_input({termination_signals_.get_descriptor(), user_signals_.get_descriptor()},
+                   get_steady_time() + kPollInterval);
+    if (has_signal()) forward_signals();
+    if (const int number = is_terminating() ? 0 : options_.get_ending_signal()) {
+      start_grace_period(get_steady_time_ns());
+      signal_all_processes(number);
+    }
+    if (get_steady_time() >= kill_time_) signal_all_processes(SIGKILL);
+  }
+
+  /// A second copy of a signal would interrupt a handler, and makes mpirun kill its tasks.
+  void forward_signals() {
+    const int64_t arrival_time_ns = get_steady_time_ns();
+    std::this_thread::sleep_for(kSignalDeliveryTime);
+    const int group_signal = group_probe_.take_signal();
+    const int job_signal = job_probe_.take_signal();
+    const int delivered_signal = has_own_group_ ? job_signal : group_signal;
+    while (const int number = user_signals_.take_signal()) {
+      if (number == delivered_signal) continue;
+      if (number == group_signal) {
+        signal_all_processes(number);
+      } else {
+        command_->send_signal_to_leader(number);
+      }
+    }
+    while (const int number = termination_signals_.take_signal()) {
+      start_grace_period(number == delivered_signal ? arrival_time_ns : get_steady_time_ns());
+      signal_all_processes(number == delivered_signal ? SIGCONT : number);
+    }
+  }
+
+  const TerminationSignals& termination_signals_;
+  const CommandOptions& options_;
+  const BlockedSignals user_signals_{{SIGUSR1, SIGUSR2}};
+  /// A process outside the foreground group could not read the terminal.
+  const bool has_own_group_ = !has_terminal();
+  SignalProbe group_probe_{/*has_own_group=*/false};
+  SignalProbe job_probe_{/*has_own_group=*/true};
+  std::optional<SpawnedProcess> command_;
+  std::optional<CommandWorkers> workers_;  ///< Is set if COMMAND has no group of its own.
+  TimePoint kill_time_ = kNoDeadline;
+  CommandEnding ending_;
+};
+
+}  // namespace
+
+SignalProbe::SignalProbe(bool has_own_group) : has_own_group_(has_own_group) { start_process(); }
+
+SignalProbe::~SignalProbe() {
+  if (process_) process_->kill_and_wait();
+}
+
+void SignalProbe::start_process() {
+  const auto prepare_child = [parent = ::getpid()](pid_t) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (::getppid() != parent) ::_exit(EXIT_FAILURE);
+    ::unsetenv("LD_PRELOAD");
+  };
+  // Another program, so that a search for this one's name or arguments does not match the probe.
+  const Result<SpawnedProcess> process = SpawnedProcess::start(
+      {"sleep", "infinity"}, {.has_own_group = has_own_group_, .before_exec = prepare_child});
+  process_ = process ? std::optional(*process) : std::nullopt;
+}
+
+bool SignalProbe::has_received_signal() {
+  return process_ && process_->has_exited() && process_->get_exit_code() > get_signal_exit_code(0);
+}
+
+int SignalProbe::take_signal() {
+  // The kernel fixes the exit code when the first fatal signal is sent.
+  const int number = process_ ? process_->kill_and_wait() - get_signal_exit_code(0) : 0;
+  start_process();
+  return number > 0 && number != SIGKILL ? number : 0;
+}
+
+Result<CommandOutcome> run_command(const CommandLine& command, const TerminationSignals& signals,
+                                   const CommandOptions& options) {
+  return CommandSupervisor(signals, options).run_to_end(command);
+}
+
+}  // namespace mayfly

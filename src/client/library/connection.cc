@@ -1,0 +1,161 @@
+#include "client/library/connection.h"
+
+#include <poll.h>
+
+#include <algorithm>
+
+#include "client/library/call_scope.h"
+#include "client/library/clock.h"
+#include "client/library/spin_wait.h"
+#include "client/protocol/futex.h"
+
+namespace mayfly::client {
+namespace {
+
+using ipc::SlotMask;
+using ipc::SlotState;
+
+/// How often a waiting thread checks for signals and for the daemon's exit.
+constexpr std::chrono::milliseconds kCheckInterval = 50ms;
+
+/// Returns the descriptors of the regions, which are invalid if the daemon has refused.
+std::array<FileDescriptor, ipc::kRegionCount> receive_hello(int socket,
+                                                            ipc::HelloMessage& message) {
+  pollfd readable = {socket, POLLIN};
+  while (::poll(&readable, 1, kCheckInterval.count()) == 0) CallScope::deliver_unhandled_signals();
+  std::array<FileDescriptor, ipc::kRegionCount> descriptors;
+  if (::recvmsg(socket, &message.header, MSG_CMSG_CLOEXEC) <= 0) return descriptors;
+  if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
+    const size_t count = (control->cmsg_len - CMSG_LEN(0)) / sizeof(int);
+    for (size_t index = 0; index < std::min(count, descriptors.size()); ++index) {
+      descriptors[index].reset(reinterpret_cast<const int*>(CMSG_DATA(control))[index]);
+    }
+  }
+  return descriptors;
+}
+
+}  // namespace
+
+std::byte* Call::get_buffer() const {
+  return &connection_->buffer_[connection_->buffer_.size() / ipc::kSlotCount * get_slot_index()];
+}
+
+void Call::submit_request(const ipc::Request& request) {
+  ipc::SessionHeader& header = connection_->header_;
+  ipc::Slot& slot = header.slots[get_slot_index()];
+  slot.request = request;
+  slot.state.store(SlotState::kSubmitted, std::memory_order_relaxed);
+  if (header.submitted_slots.fetch_or(SlotMask{1} << get_slot_index()) == 0 &&
+      header.is_polled == 0) {
+    connection_->ring_doorbell();
+  }
+}
+
+ipc::Reply Call::wait_for_reply() {
+  ipc::Slot& slot = connection_->header_.slots[get_slot_index()];
+  return connection_->wait_for_completion(slot) ? slot.reply : ipc::Reply{ipc::kUseMount};
+}
+
+void Call::Releaser::operator()(Connection* connection) const { connection->release_slots(slots); }
+
+Connection* Connection::connect_to_daemon(std::string_view socket_name, void* storage) {
+  const TimePoint start_time = get_time();
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_un address = ipc::make_socket_address(socket_name);
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      !ipc::is_peer_same_user(socket.get())) {
+    return nullptr;
+  }
+  ipc::HelloMessage message;
+  const auto descriptors = receive_hello(socket.get(), message);
+  if (message.hello.version != ipc::kProtocolVersion) return nullptr;
+  std::array<ipc::Mapping, ipc::kRegionCount> regions;
+  for (size_t index = 0; index < regions.size(); ++index) {
+    const int protection = PROT_READ | (index == ipc::kSessionRegion ? PROT_WRITE : 0);
+    regions[index] = ipc::Mapping(descriptors[index].get(), protection);
+    if (!regions[index]) return nullptr;
+  }
+  PrivateDescriptor* const kept = PrivateDescriptor::create(std::move(socket));
+  if (kept == nullptr) return nullptr;
+  return new (storage) Connection(*kept, message.hello.time - start_time, std::move(regions));
+}
+
+Connection::Connection(PrivateDescriptor& socket, Duration max_clock_offset,
+                       std::array<ipc::Mapping, ipc::kRegionCount> regions)
+    : socket_(socket),
+      regions_(std::move(regions)),
+      header_(
+          *reinterpret_cast<ipc::SessionHeader*>(regions_[ipc::kSessionRegion].get_bytes().data())),
+      buffer_(regions_[ipc::kSessionRegion].get_bytes().subspan(sizeof(ipc::SessionHeader))),
+      mirror_(regions_[ipc::kMirrorRegion].get_bytes(), max_clock_offset),
+      blocks_(regions_[ipc::kBlockRegion].get_bytes()) {}
+
+Call Connection::begin_call(size_t buffer_size, bool may_wait) {
+  const size_t count =
+      std::max<size_t>(divide_rounding_up(buffer_size, buffer_.size() / ipc::kSlotCount), 1);
+  SlotMask slots = slot_waiters_.is_empty() ? reserve_slots(count) : 0;
+  if (slots == 0 && may_wait) slots = wait_for_slots(count);
+  // The daemon may still read the buffer of a call that gave up when the socket was lost.
+  return slots != 0 && is_usable() ? Call(*this, slots) : Call();
+}
+
+/// Takes the lowest `count` adjacent free slots, which keeps the buffer's working set small.
+SlotMask Connection::reserve_slots(size_t count) {
+  const SlotMask lowest_slots = ~SlotMask{0} >> (ipc::kSlotCount - count);
+  SlotMask reserved = reserved_slots_;
+  for (size_t first = 0; first + count <= ipc::kSlotCount; ++first) {
+    const SlotMask slots = lowest_slots << first;
+    while ((reserved & slots) == 0) {
+      if (reserved_slots_.compare_exchange_weak(reserved, reserved | slots)) return slots;
+    }
+  }
+  return 0;
+}
+
+/// Returns 0 if the connection has become unusable.
+SlotMask Connection::wait_for_slots(size_t count) {
+  const uint32_t ticket = slot_waiters_.take_ticket();
+  while (!slot_waiters_.wait_until_first(ticket, kCheckInterval)) {
+    CallScope::deliver_unhandled_signals();
+  }
+  SlotMask slots = 0;
+  while (is_usable()) {
+    const SlotMask reserved = reserved_slots_;
+    slots = reserve_slots(count);
+    if (slots != 0) break;
+    if (!ipc::wait_on_futex(reserved_slots_, reserved, kCheckInterval)) {
+      CallScope::deliver_unhandled_signals();
+    }
+  }
+  slot_waiters_.remove_first();
+  return slots;
+}
+
+void Connection::release_slots(SlotMask slots) {
+  reserved_slots_ &= ~slots;
+  if (!slot_waiters_.is_empty()) ipc::wake_futex_waiters(reserved_slots_);
+}
+
+void Connection::ring_doorbell() {
+  // EAGAIN means that earlier bytes are still unread, which rings the doorbell as well.
+  const bool has_rung = socket_.use_number(
+      [](int socket) { return ::send(socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN; });
+  if (!has_rung) is_socket_lost_ = true;
+}
+
+bool Connection::wait_for_completion(ipc::Slot& slot) {
+  spin_until_completed(slot.state);
+  SlotState expected = SlotState::kSubmitted;
+  slot.state.compare_exchange_strong(expected, SlotState::kClientSleeping);
+  while (slot.state != SlotState::kCompleted) {
+    if (!is_usable()) return false;
+    if (!ipc::wait_on_futex(slot.state, SlotState::kClientSleeping, kCheckInterval)) {
+      CallScope::deliver_unhandled_signals();
+      // The daemon ends the session if the application has closed the socket.
+      if (socket_.use_number([](int socket) { return socket < 0; })) is_socket_lost_ = true;
+    }
+  }
+  return true;
+}
+
+}  // namespace mayfly::client

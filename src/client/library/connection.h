@@ -1,0 +1,85 @@
+#pragma once
+
+#include "client/library/mirror_reader.h"
+#include "client/library/private_descriptor.h"
+#include "client/library/ticket_queue.h"
+#include "frontend/ipc/mapping.h"
+#include "fs/cache/block_table.h"
+
+namespace mayfly::client {
+
+class Connection;
+
+/// One request, with its slot and its part of the buffer. Once submitted, it must be awaited.
+/// It belongs to one thread.
+class Call {
+ public:
+  Call() = default;
+
+  /// Returns false for the result of a failed `Connection::begin_call`.
+  explicit operator bool() const { return connection_ != nullptr; }
+
+  std::byte* get_buffer() const;
+  void submit_request(const ipc::Request& request);
+
+  /// The error is `kUseMount` if the connection has become unusable.
+  ipc::Reply wait_for_reply();
+
+ private:
+  friend class Connection;
+
+  struct Releaser {
+    ipc::SlotMask slots;
+    void operator()(Connection* connection) const;
+  };
+
+  Call(Connection& connection, ipc::SlotMask slots) : connection_(&connection, Releaser{slots}) {}
+
+  size_t get_slot_index() const { return std::countr_zero(connection_.get_deleter().slots); }
+
+  std::unique_ptr<Connection, Releaser> connection_;
+};
+
+/// A process's session with one daemon, shared by its threads.
+class Connection {
+ public:
+  /// Constructs a connection at `storage`. Returns null if the daemon is absent, belongs to another
+  /// user or version, or has no memory for the client.
+  static Connection* connect_to_daemon(std::string_view socket_name, void* storage);
+
+  /// Once false, it stays false.
+  bool is_usable() const { return !is_socket_lost_ && mirror_.is_daemon_alive(); }
+
+  const MirrorReader& get_mirror() const { return mirror_; }
+  const BlockTable& get_blocks() const { return blocks_; }
+  size_t get_buffer_size() const { return buffer_.size(); }
+
+  /// Reserves a slot with `buffer_size` bytes, at most `get_buffer_size()`. Fails if the connection
+  /// is unusable, or if it would have to wait and `may_wait` is false. Waiting threads are served
+  /// in order, and before all others. A thread that has a call must not wait.
+  Call begin_call(size_t buffer_size, bool may_wait = true);
+
+ private:
+  friend class Call;
+
+  Connection(PrivateDescriptor& socket, Duration max_clock_offset,
+             std::array<ipc::Mapping, ipc::kRegionCount> regions);
+
+  ipc::SlotMask reserve_slots(size_t count);
+  ipc::SlotMask wait_for_slots(size_t count);
+  void release_slots(ipc::SlotMask slots);
+  void ring_doorbell();
+  bool wait_for_completion(ipc::Slot& slot);
+
+  PrivateDescriptor& socket_;
+  const std::array<ipc::Mapping, ipc::kRegionCount> regions_;
+  ipc::SessionHeader& header_;
+  const std::span<std::byte> buffer_;
+  const MirrorReader mirror_;
+  const BlockTable blocks_;
+  std::atomic<bool> is_socket_lost_ = false;
+  std::atomic<ipc::SlotMask> reserved_slots_ = 0;
+  TicketQueue slot_waiters_;
+};
+
+}  // namespace mayfly::client

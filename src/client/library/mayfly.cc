@@ -1,0 +1,182 @@
+#include "client/library/mayfly.h"
+
+#include <fcntl.h>
+#include <sys/queue.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "client/library/append.h"
+#include "client/library/call_scope.h"
+#include "client/library/file.h"
+#include "client/library/interrupted_calls.h"
+#include "client/library/rename.h"
+
+using mayfly::FileDescriptor;
+using mayfly::client::CallScope;
+using mayfly::client::kUseMount;
+namespace client = mayfly::client;
+
+struct mayfly_file {
+  const pid_t process = ::getpid();
+  FileDescriptor descriptor;
+  std::optional<client::File> shared;  ///< Set if reads can use shared memory.
+  LIST_ENTRY(mayfly_file) hook = {};
+};
+
+namespace {
+
+pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
+LIST_HEAD(FileList, mayfly_file) open_files = {};
+
+void lock_open_files() { ::pthread_mutex_lock(&open_files_mutex); }
+void unlock_open_files() { ::pthread_mutex_unlock(&open_files_mutex); }
+
+/// The child cannot use its parent's files, and must not keep them open after `mayfly_close`.
+void close_inherited_files() {
+  mayfly_file* file = nullptr;
+  LIST_FOREACH(file, &open_files, hook) { file->descriptor.reset(); }
+  unlock_open_files();
+}
+
+[[gnu::constructor]] void register_fork_handlers() {
+  ::pthread_atfork(lock_open_files, unlock_open_files, close_inherited_files);
+}
+
+/// Returns the result of `system_call()`, or its negated error. Keeps errno.
+auto call_kernel(auto system_call) {
+  const int saved_errno = errno;
+  const auto result = system_call();
+  const int error = std::exchange(errno, saved_errno);
+  return result < 0 ? -error : result;
+}
+
+/// Returns -1, which gives EBADF, unless the calling process has opened `file`.
+int get_descriptor(const mayfly_file* file) {
+  return file != nullptr && file->process == ::getpid() ? file->descriptor.get() : -1;
+}
+
+void free_file(mayfly_file* file) {
+  const int saved_errno = errno;
+  std::destroy_at(file);
+  std::free(file);
+  errno = saved_errno;
+}
+
+/// Returns the device of the Mayfly mount that has `path` or its nearest existing ancestor.
+std::optional<dev_t> find_store_device(std::string_view path) {
+  std::array<char, PATH_MAX> prefix = {};
+  if (path.empty() || path.size() >= prefix.size()) return std::nullopt;
+  std::ranges::copy(path, prefix.begin());
+  while (!path.empty() && call_kernel([&] { return ::access(prefix.data(), F_OK); }) == -ENOENT) {
+    const size_t separator_index = path.rfind('/');
+    path.remove_suffix(path.size() -
+                       (separator_index == std::string_view::npos ? 0 : separator_index));
+    if (separator_index == std::string_view::npos) prefix[0] = '.';
+    prefix[std::max<size_t>(path.size(), 1)] = '\0';
+  }
+  const auto identity = client::identify_store_path(AT_FDCWD, prefix.data());
+  return identity ? std::optional(identity->device) : std::nullopt;
+}
+
+}  // namespace
+
+int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file) {
+  if (file == nullptr) return -EFAULT;
+  *file = nullptr;
+  void* const memory = std::malloc(sizeof(mayfly_file));
+  if (memory == nullptr) return -ENOMEM;
+  mayfly_file& opened = *new (memory) mayfly_file;
+  const int descriptor = call_kernel(
+      [&] { return static_cast<int>(TEMP_FAILURE_RETRY(::open(path, flags | O_CLOEXEC, mode))); });
+  if (descriptor < 0) {
+    free_file(&opened);
+    return descriptor;
+  }
+  opened.descriptor.reset(descriptor);
+  lock_open_files();
+  LIST_INSERT_HEAD(&open_files, &opened, hook);
+  unlock_open_files();
+  if (const auto mounted = client::find_mounted_file(descriptor)) opened.shared.emplace(*mounted);
+  *file = &opened;
+  return 0;
+}
+
+int mayfly_close(mayfly_file* file) {
+  if (file == nullptr) return -EBADF;
+  lock_open_files();
+  LIST_REMOVE(file, hook);
+  unlock_open_files();
+  const int result = get_descriptor(file) < 0
+                         ? -EBADF
+                         : call_kernel([file] { return ::close(file->descriptor.release()); });
+  free_file(file);
+  return result;
+}
+
+int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t offset) {
+  const int descriptor = get_descriptor(file);
+  if (descriptor >= 0 && file->shared && CallScope::is_available()) {
+    const CallScope scope;
+    const iovec segment = {buffer, length};
+    const int64_t result = file->shared->read({&segment, 1}, offset);
+    if (result != kUseMount) return result;
+  }
+  const auto read_bytes = [&] { return ::pread(descriptor, buffer, length, offset); };
+  return call_kernel([&] { return client::retry_interrupted_call(descriptor, read_bytes); });
+}
+
+int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset) {
+  const int descriptor = get_descriptor(file);
+  const auto write_bytes = [&](const void* bytes, size_t size) {
+    return ::pwrite(descriptor, bytes, size, offset);
+  };
+  return call_kernel([&] { return client::write_buffer(descriptor, buffer, length, write_bytes); });
+}
+
+int mayfly_fsync(mayfly_file* file) {
+  return call_kernel([&] { return ::fsync(get_descriptor(file)); });
+}
+
+int mayfly_ftruncate(mayfly_file* file, int64_t size) {
+  const int descriptor = get_descriptor(file);
+  const auto truncate_file = [&] { return ::ftruncate(descriptor, size); };
+  return call_kernel([&] { return client::retry_interrupted_call(descriptor, truncate_file); });
+}
+
+int mayfly_fstat(mayfly_file* file, struct stat* status) {
+  if (status == nullptr) return -EFAULT;
+  return call_kernel([&] { return ::fstat(get_descriptor(file), status); });
+}
+
+int mayfly_stat(const char* path, struct stat* status) {
+  if (status == nullptr) return -EFAULT;
+  return call_kernel([&] { return ::stat(path, status); });
+}
+
+int mayfly_unlink(const char* path) {
+  return call_kernel([&] { return ::unlink(path); });
+}
+
+int mayfly_mkdir(const char* path, mode_t mode) {
+  return call_kernel([&] { return ::mkdir(path, mode); });
+}
+
+int mayfly_rmdir(const char* path) {
+  return call_kernel([&] { return ::rmdir(path); });
+}
+
+int mayfly_rename(const char* path, const char* new_path, unsigned flags) {
+  const auto rename_path = [&] { return ::renameat2(AT_FDCWD, path, AT_FDCWD, new_path, flags); };
+  return call_kernel([&] {
+    return flags != 0 ? rename_path()
+                      : client::rename_entry(AT_FDCWD, path, AT_FDCWD, new_path, rename_path);
+  });
+}
+
+int mayfly_is_accelerated(const char* path) {
+  const std::optional<dev_t> device = path != nullptr ? find_store_device(path) : std::nullopt;
+  if (!device || !CallScope::is_available()) return 0;
+  const CallScope scope;
+  return client::connect_to_device(*device) != nullptr ? 1 : 0;
+}

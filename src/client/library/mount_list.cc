@@ -1,0 +1,64 @@
+#include "client/library/mount_list.h"
+
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+namespace mayfly::client {
+namespace {
+
+/// Removes the first token of `text`, with the separators before it, and returns it.
+std::string_view take_token(std::string_view& text, char separator) {
+  text.remove_prefix(std::min(text.find_first_not_of(separator), text.size()));
+  const std::string_view token(text.begin(), std::ranges::find(text, separator));
+  text.remove_prefix(token.size());
+  return token;
+}
+
+unsigned parse_number(std::string_view text) {
+  unsigned number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
+}  // namespace
+
+void MountList::read_file(int descriptor) {
+  size_t line_length = 0;
+  for (ssize_t count = 0; (count = ::read(descriptor, input_.data(), input_.size())) > 0;) {
+    for (const char character : std::span(input_).first(count)) {
+      if (character == '\n') {
+        parse_line({line_.data(), std::exchange(line_length, 0)});
+      } else if (line_length < line_.size()) {
+        line_[line_length++] = character;
+      }
+    }
+  }
+}
+
+// The format is "ID PARENT_ID MAJOR:MINOR ROOT DIRECTORY OPTIONS [TAG]... - TYPE SOURCE OPTIONS".
+void MountList::parse_line(std::string_view line) {
+  take_token(line, ' ');
+  take_token(line, ' ');
+  std::string_view numbers = take_token(line, ' ');
+  const unsigned major_number = parse_number(take_token(numbers, ':'));
+  const dev_t device = makedev(major_number, parse_number(take_token(numbers, ':')));
+  constexpr std::string_view kTypeField = " - fuse.mayfly ";
+  const size_t type_offset = line.find(kTypeField);
+  if (type_offset == std::string_view::npos) return;
+  line.remove_prefix(type_offset + kTypeField.size());
+  const std::string_view source = take_token(line, ' ');
+  if (entry_count_ == entries_.size() || text_size_ + source.size() > text_.size() ||
+      std::ranges::count(get_entries(), device, &MountEntry::device) > 0) {
+    return;
+  }
+  char* const socket_name = text_.data() + text_size_;
+  std::ranges::copy(source, socket_name);
+  text_size_ += source.size();
+  entries_[entry_count_++] = {device, {socket_name, source.size()}};
+}
+
+}  // namespace mayfly::client

@@ -1,0 +1,111 @@
+#include "client/library/mount_table.h"
+
+#include <fcntl.h>
+
+#include "client/library/call_scope.h"
+#include "client/library/clock.h"
+#include "client/library/mount_list.h"
+
+namespace mayfly::client {
+namespace {
+
+/// How long a process uses the mount before it asks a daemon that has refused it again.
+constexpr Duration kReconnectDelay = 1s;
+
+/// Connects at the first use. It is never destroyed, since threads can outlive static destructors.
+class LazyConnection {
+ public:
+  Connection* get_connection(std::string_view socket_name) {
+    if (connection_ != nullptr) return connection_;
+    const std::lock_guard lock(mutex_);
+    if (connection_ == nullptr && get_time() >= next_attempt_time_) {
+      connection_ = Connection::connect_to_daemon(socket_name, storage_.data());
+      next_attempt_time_ = get_time() + kReconnectDelay;
+    }
+    return connection_;
+  }
+
+ private:
+  std::atomic<Connection*> connection_ = nullptr;
+  Mutex mutex_;
+  TimePoint next_attempt_time_;
+  alignas(Connection) std::array<std::byte, sizeof(Connection)> storage_ = {};
+};
+
+constinit Mutex mount_list_mutex;
+std::atomic<bool> has_mount_list = false;
+constinit MountList mount_list;
+constinit std::array<LazyConnection, MountList::kMaxMountCount> connections;
+
+void load_mount_list() {
+  const std::lock_guard lock(mount_list_mutex);
+  if (has_mount_list) return;
+  const FileDescriptor file(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  if (!file && (errno == EMFILE || errno == ENFILE)) return;  // The next call tries again.
+  mount_list.read_file(file.get());
+  has_mount_list = true;
+}
+
+const MountEntry* find_mount_of_device(dev_t device) {
+  const std::span<const MountEntry> mounts = mount_list.get_entries();
+  const auto mount = std::ranges::find(mounts, device, &MountEntry::device);
+  return mount == mounts.end() ? nullptr : &*mount;
+}
+
+std::optional<InodeIdentity> identify_store_inode(int directory, const char* path, int flags) {
+  if (!has_mounts()) return std::nullopt;
+  const int saved_errno = errno;
+  const std::optional<InodeIdentity> identity = identify_path(directory, path, flags);
+  errno = saved_errno;
+  return identity && find_mount_of_device(identity->device) != nullptr ? identity : std::nullopt;
+}
+
+/// The child has neither the parent's mappings nor its other threads, so it starts anew.
+void reset_after_fork() {
+  const CallScope scope;
+  CallScope::adopt_process();
+  PrivateDescriptor::close_inherited();
+  std::construct_at(&mount_list_mutex);
+  if (!has_mount_list) mount_list.clear();
+  for (size_t index = 0; index < mount_list.get_entries().size(); ++index) {
+    std::construct_at(&connections[index]);
+  }
+}
+
+[[gnu::constructor]] void initialize_library() {
+  CallScope::adopt_process();
+  ::pthread_atfork(nullptr, nullptr, reset_after_fork);
+}
+
+}  // namespace
+
+bool has_mounts() {
+  if (!has_mount_list && CallScope::is_available()) {
+    const CallScope scope;
+    load_mount_list();
+  }
+  return has_mount_list && !mount_list.get_entries().empty();
+}
+
+bool is_regular_store_file(int descriptor) {
+  const std::optional<InodeIdentity> file = identify_store_file(descriptor);
+  return file && file->type == S_IFREG;
+}
+
+std::optional<InodeIdentity> identify_store_file(int descriptor) {
+  return identify_store_inode(descriptor, "", AT_EMPTY_PATH);
+}
+
+std::optional<InodeIdentity> identify_store_path(int directory, const char* path) {
+  return identify_store_inode(directory, path, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT);
+}
+
+Connection* connect_to_device(dev_t device) {
+  const MountEntry* const mount = find_mount_of_device(device);
+  if (mount == nullptr) return nullptr;
+  Connection* const connection =
+      connections[mount - mount_list.get_entries().data()].get_connection(mount->socket_name);
+  return connection != nullptr && connection->is_usable() ? connection : nullptr;
+}
+
+}  // namespace mayfly::client

@@ -1,0 +1,22 @@
+#pragma once
+
+// The Mayfly mounts that existed when the process first needed them, and its connections to them.
+
+#include "client/library/connection.h"
+
+namespace mayfly::client {
+
+// These need no `CallScope`, and keep errno. The last two return nothing for an inode outside the
+// Mayfly mounts.
+
+bool has_mounts();
+bool is_regular_store_file(int descriptor);
+std::optional<InodeIdentity> identify_store_file(int descriptor);
+
+/// Has the arguments of `fstatat`, and does not follow a symlink.
+std::optional<InodeIdentity> identify_store_path(int directory, const char* path);
+
+/// Returns the connection to the daemon of the mount that has `device`, or null.
+Connection* connect_to_device(dev_t device);
+
+}  // namespace mayfly::client

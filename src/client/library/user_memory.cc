@@ -1,0 +1,54 @@
+#include "client/library/user_memory.h"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <bit>
+#include <cerrno>
+#include <cstdint>
+
+namespace mayfly::client {
+namespace {
+
+/// Replaces `advice` before Linux 5.14. Both futex operations access a word without changing it.
+bool probe_pages(uintptr_t begin, size_t length, int advice) {
+  constexpr int kAddZero = FUTEX_OP(FUTEX_OP_ADD, 0, FUTEX_OP_CMP_EQ, 1234);
+  uint32_t unused = 0;
+  if (begin + length < begin) return false;
+  for (uintptr_t address = begin - begin % sizeof(unused); address < begin + length;
+       address += ::getpagesize() - address % ::getpagesize()) {
+    const long result =
+        advice == MADV_POPULATE_WRITE
+            ? ::syscall(SYS_futex, &unused, FUTEX_WAKE_OP_PRIVATE, 0, 0L, address, kAddZero)
+            : ::syscall(SYS_futex, address, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0L, &unused, 0);
+    if (result < 0 && errno == EFAULT) return false;
+  }
+  return true;
+}
+
+bool populate_pages(const void* address, size_t length, int advice) {
+  if (length == 0 || address == nullptr) return length == 0;
+  const int saved_errno = errno;
+  const auto begin = std::bit_cast<uintptr_t>(address);
+  const size_t page_offset = begin % ::getpagesize();
+  // With a length of 0, `madvise` fails only if the kernel does not know `advice`.
+  const bool may_be_valid =
+      ::madvise(std::bit_cast<void*>(begin - page_offset), page_offset + length, advice) == 0 ||
+      (::madvise(nullptr, 0, advice) != 0 && probe_pages(begin, length, advice));
+  errno = saved_errno;
+  return may_be_valid;
+}
+
+}  // namespace
+
+bool is_memory_readable(const void* address, size_t length) {
+  return populate_pages(address, length, MADV_POPULATE_READ);
+}
+
+bool is_memory_writable(void* address, size_t length) {
+  return populate_pages(address, length, MADV_POPULATE_WRITE);
+}
+
+}  // namespace mayfly::client

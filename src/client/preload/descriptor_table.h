@@ -1,0 +1,48 @@
+#pragma once
+
+// The descriptors whose reads may use shared memory. Each is the kernel's own descriptor of the
+// mount, so a call that the library misses is still right. Functions are thread-safe.
+
+#include "client/library/file.h"
+
+namespace mayfly::preload {
+
+// These need no `CallScope`, and do nothing where none is available.
+
+/// Takes no lock, so that calls on other descriptors stay cheap.
+bool is_tracked(int descriptor);
+
+/// Returns a number above every tracked descriptor.
+int get_descriptor_limit();
+
+/// Tracks `descriptor`, which the kernel has just opened, if it reads a file of a store.
+void track_descriptor(int descriptor);
+
+/// The library cannot read at the file offset and advance it in one step, as the kernel does. So it
+/// leaves that to the kernel while the offset has another user: a duplicate, another process, or a
+/// system call in progress. The result identifies the open file for `remove_offset_user`.
+uint64_t add_offset_user(int descriptor);
+void remove_offset_user(int descriptor, uint64_t open_serial);
+
+/// Returns `system_call()`, which may use the file offset of `descriptor`.
+auto use_kernel_offset(int descriptor, auto system_call) {
+  const uint64_t open_serial = add_offset_user(descriptor);
+  const auto result = system_call();
+  remove_offset_user(descriptor, open_serial);
+  return result;
+}
+
+/// Call it before another process may get the descriptors.
+void prepare_inheritance();
+
+// These need a `CallScope`.
+
+/// Without `offset`, uses and advances the file offset. Fails with `kUseMount` if the caller must
+/// make the system call.
+int64_t read_segments(int descriptor, std::span<const iovec> segments,
+                      std::optional<int64_t> offset);
+
+/// Stops tracking `descriptor`, which the caller then closes or replaces.
+void release_descriptor(int descriptor);
+
+}  // namespace mayfly::preload

@@ -1,0 +1,104 @@
+// The replacements of the calls that the kernel serves after a preparation.
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include "client/library/interrupted_calls.h"
+#include "client/preload/append_mapping.h"
+#include "client/preload/descriptor_table.h"
+#include "client/preload/interpose.h"
+#include "client/preload/revalidation.h"
+#include "client/preload/shared_mappings.h"
+
+namespace mayfly::preload {
+namespace {
+
+/// Returns `forward()`, which reads `input` with the size and the pages that the kernel has cached.
+ssize_t copy_current_data(int input, auto forward) {
+  if (!client::is_regular_store_file(input)) return forward();
+  if (!revalidate_file(input)) return -1;
+  return use_kernel_offset(input, forward);
+}
+
+/// Only a Unix socket can pass descriptors.
+void prepare_message(int socket) {
+  bool is_local = false;
+  run_in_scope(get_descriptor_limit() > 0, [&] {
+    int domain = AF_UNSPEC;
+    socklen_t size = sizeof(domain);
+    is_local =
+        ::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
+  });
+  if (is_local) prepare_inheritance();
+}
+
+}  // namespace
+
+MAYFLY_INTERPOSE(void*, mmap, void* address, size_t length, int protection, int flags,
+                 int descriptor, off_t offset) {
+  void* result = next_mmap(address, length, protection, flags, descriptor, offset);
+  if (result == MAP_FAILED && errno == ENODEV)
+    result = map_append_descriptor({address, length, protection, flags, descriptor, offset});
+  if (result != MAP_FAILED && (protection & PROT_WRITE) != 0 &&
+      (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED &&
+      client::is_regular_store_file(descriptor)) {
+    record_shared_mapping(result, length);
+  }
+  return result;
+}
+MAYFLY_ALIAS(mmap64, mmap);
+
+// The last parameter is optional, and libc reads it only for the flags that need it.
+MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length, int flags,
+                 void* new_address) {
+  void* const result = next_mremap(address, length, new_length, flags, new_address);
+  if (result != MAP_FAILED && may_overlap_shared_mapping(address, 1))
+    record_shared_mapping(result, new_length);
+  return result;
+}
+
+MAYFLY_INTERPOSE(int, ftruncate, int descriptor, off_t size) {
+  return client::retry_interrupted_call(descriptor,
+                                        [&] { return next_ftruncate(descriptor, size); });
+}
+MAYFLY_ALIAS(ftruncate64, ftruncate);
+
+MAYFLY_INTERPOSE(ssize_t, sendfile, int output, int input, off_t* offset, size_t length) {
+  return copy_current_data(input, [&] { return next_sendfile(output, input, offset, length); });
+}
+MAYFLY_ALIAS(sendfile64, sendfile);
+
+MAYFLY_INTERPOSE(ssize_t, copy_file_range, int input, off_t* input_offset, int output,
+                 off_t* output_offset, size_t length, unsigned flags) {
+  return copy_current_data(input, [&] {
+    return next_copy_file_range(input, input_offset, output, output_offset, length, flags);
+  });
+}
+
+MAYFLY_INTERPOSE(ssize_t, splice, int input, off_t* input_offset, int output, off_t* output_offset,
+                 size_t length, unsigned flags) {
+  return copy_current_data(input, [&] {
+    return next_splice(input, input_offset, output, output_offset, length, flags);
+  });
+}
+
+/// Of libaio, which returns a negated errno value. `dlsym` does not find the copy of a plug-in.
+MAYFLY_INTERPOSE(int, io_submit, void* context, long count, iocb** requests) {
+  if (!revalidate_for_reads(count, requests)) return -errno;
+  if (next_io_submit.is_defined()) return next_io_submit(context, count, requests);
+  const int saved_errno = errno;
+  const long result = libc_syscall(SYS_io_submit, context, count, requests);
+  return result < 0 ? -std::exchange(errno, saved_errno) : static_cast<int>(result);
+}
+
+MAYFLY_INTERPOSE(ssize_t, sendmsg, int socket, const msghdr* message, int flags) {
+  prepare_message(socket);
+  return next_sendmsg(socket, message, flags);
+}
+
+MAYFLY_INTERPOSE(int, sendmmsg, int socket, mmsghdr* messages, unsigned count, int flags) {
+  prepare_message(socket);
+  return next_sendmmsg(socket, messages, count, flags);
+}
+
+}  // namespace mayfly::preload

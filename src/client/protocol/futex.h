@@ -1,0 +1,30 @@
+#pragma once
+
+// Futexes that work across processes, which `std::atomic::wait` does not.
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <climits>
+
+#include "fs/api/posix_attributes.h"
+
+namespace mayfly::ipc {
+
+/// Sleeps while `word` equals `value`, or less. Returns false after `timeout`.
+template <typename T>
+bool wait_on_futex(const std::atomic<T>& word, T value, Duration timeout) {
+  static_assert(sizeof(word) == sizeof(uint32_t));
+  const timespec limit = make_timespec(timeout);
+  return ::syscall(SYS_futex, &word, FUTEX_WAIT, static_cast<uint32_t>(value), &limit) == 0 ||
+         errno != ETIMEDOUT;
+}
+
+template <typename T>
+void wake_futex_waiters(const std::atomic<T>& word) {
+  ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX);
+}
+
+}  // namespace mayfly::ipc

@@ -1,0 +1,208 @@
+#include "cluster/membership/consensus/change_planner.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/planted_bug.h"
+#include "cluster/membership/health/path_messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kStarvedRejoinDelay = 30s;
+
+}  // namespace
+
+ChangePlanner::Term::Term(const MembershipContext& context, RejoinVerifier& verifier)
+    : leases(context.view.get_node_count(), context.options.lease_duration,
+             context.executor.get_time()),
+      links(context.view, leases),
+      suspects(context, leases, links, verifier),
+      disks(context.view),
+      processors(context.view) {}
+
+ChangePlanner::ChangePlanner(MembershipContext& context)
+    : context_(context),
+      startup_deadline_(context.executor.get_time() + context.options.startup_grace) {
+  context_.log.add_observer(
+      [this](const ViewChange& change, std::span<const ShardId>) { record_change(change); });
+  context_.endpoint.handle_messages<DegradedPathReport>(
+      [this](NodeId reporter, DegradedPathReport report) {
+        if (term_ && context_.leader_tracker.get_leader() == context_.self &&
+            context_.view.get_lease_id(report.peer) == report.peer_lease_id) {
+          term_->links.record_degraded_path(reporter, report.peer);
+        }
+      });
+  context_.endpoint.handle_messages<RelayedRenewal>([this](NodeId, RelayedRenewal renewal) {
+    if (term_ && context_.view.is_member(renewal.node)) {
+      term_->leases.record_relayed_renewal(renewal.node);
+    }
+  });
+}
+
+void ChangePlanner::start_term(Duration min_lease_age) {
+  term_.emplace(context_, verifier_);
+  const NodeId previous_leader = context_.leader_tracker.get_leader();
+  if (previous_leader == context_.self) return;
+  // Its silence counts against it alone, since the others could not renew. Any silence beyond the
+  // election timeout may be a pause of the voters themselves.
+  term_->leases.backdate_lease(previous_leader, std::min(min_lease_age, kElectionTimeout));
+}
+
+GrantedLeases ChangePlanner::grant_leases(const RenewalRequests& requests) {
+  const TimePoint now = context_.executor.get_time();
+  LeaseTable& leases = term_->leases;
+  leases.advance_time(now);
+  if (now < startup_deadline_) {
+    for (const NodeId node : context_.processes.get_unstarted_nodes()) leases.reset_lease(node);
+  }
+  GrantedLeases granted;
+  for (const auto& [node, request] : requests) {
+    const bool is_current =
+        context_.view.is_member(node) && request.lease_id == context_.view.get_lease_id(node);
+    if (!is_current || !leases.renew_lease(node)) continue;
+    granted.emplace(node, request.lease_id);
+    term_->links.record_report(node, request.unreachable_peers);
+  }
+  return granted;
+}
+
+ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
+                                      const absl::btree_set<NodeId>& responsive_voters) {
+  const View& view = context_.view;
+  if (view.get_member_count() > kMinMemberCount) revoke_leases(requests);
+  ViewChange change;
+  term_->suspects.plan_change(change);
+  for (const auto& [node, request] : requests) {
+    if (can_join(node, request)) {
+      change.joined.push_back({node, request.incarnation, request.address});
+    }
+    std::ranges::copy_if(request.synced, std::back_inserter(change.synced),
+                         [&](ShardReport report) { return view.can_apply_synced(report); });
+    std::ranges::copy_if(request.merged, std::back_inserter(change.merged),
+                         [&](ShardReport report) { return view.can_apply_merged(report); });
+    std::ranges::copy_if(request.replaced, std::back_inserter(change.replaced),
+                         [&](BackupReplacement entry) { return view.can_apply_replaced(entry); });
+    std::ranges::copy_if(request.migration_steps, std::back_inserter(change.migration_steps),
+                         [&](MigrationStep step) { return view.can_apply_step(step); });
+  }
+  plan_retirements(change, requests);
+  change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
+  std::ranges::copy_if(change.evicted, std::back_inserter(change.exited),
+                       [&](NodeId node) { return context_.processes.has_exited(node); });
+  if (!is_bug_planted("quorum_needs_joined_nodes")) limit_joins(change, responsive_voters);
+  return change;
+}
+
+ViewChange ChangePlanner::plan_replacement(NodeId node, const RenewalRequest& request) const {
+  const View& view = context_.view;
+  const bool is_member = view.is_member(node) && request.incarnation == view.get_incarnation(node);
+  if (is_member || !has_caught_up(node, request)) return {};
+  ViewChange change{view.get_members(), {{node, request.incarnation, request.address}}};
+  std::erase_if(change.evicted,
+                [&](NodeId member) { return !context_.processes.has_exited(member); });
+  change.exited = change.evicted;
+  return view.validate_change(change) ? change : ViewChange();
+}
+
+void ChangePlanner::record_change(const ViewChange& change) {
+  for (const NodeId node : change.evicted) {
+    backoff_.record_eviction(node, context_.executor.get_time());
+  }
+  if (!term_) return;
+  for (const JoinedNode& joined : change.joined) {
+    term_->leases.reset_lease(joined.node);
+    term_->links.record_report(joined.node, {});
+    term_->disks.record_health(joined.node, {});
+    term_->processors.record_health(joined.node, {});
+  }
+  // The last members cannot be evicted, so a revocation would never end.
+  if (context_.view.get_member_count() == kMinMemberCount) {
+    for (const NodeId node : context_.view.get_members()) term_->leases.cancel_revocation(node);
+  }
+}
+
+void ChangePlanner::revoke_leases(const RenewalRequests& requests) {
+  // A new incarnation does not prove that the old one has exited, so its lease has to expire.
+  for (const auto& [node, request] : requests) {
+    if (request.incarnation > context_.view.get_incarnation(node)) term_->leases.revoke_lease(node);
+  }
+}
+
+void ChangePlanner::plan_retirements(ViewChange& change, const RenewalRequests& requests) {
+  const View& view = context_.view;
+  for (const auto& [node, request] : requests) {
+    if (!view.is_member(node) || request.lease_id != view.get_lease_id(node)) continue;
+    term_->disks.record_health(node, request.disk_health);
+    term_->processors.record_health(node, request.processor_health);
+    if (view.is_retired(node) && has_caught_up(node, request) &&
+        request.disk_health.state == DiskState::kHealthy && !request.processor_health.is_starved)
+      change.reinstated.push_back(node);
+  }
+  std::optional<NodeId> node = term_->disks.select_node_to_retire();
+  if (!node) node = term_->processors.select_node_to_retire();
+  if (node) change.retired.push_back(*node);
+  change.resumes_withdrawal = view.is_withdrawal_deferred();
+}
+
+std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
+  std::vector<NodeId> nodes = context_.view.get_members();
+  std::erase_if(nodes, [&](NodeId node) {
+    return !context_.processes.has_exited(node) && !term_->leases.is_expired(node);
+  });
+  if (nodes.size() < max_count) return nodes;
+  // Two members need each other for every change, so leaving a dead node as one of them would stop
+  // the store for good.
+  const auto is_silent = [&](NodeId node) {
+    return context_.processes.has_exited(node) || !term_->leases.is_responsive(node);
+  };
+  std::ranges::partition(nodes, is_silent);
+  nodes.resize(max_count);
+  const bool leaves_silent_member = std::ranges::count_if(context_.view.get_members(), is_silent) >
+                                    std::ranges::count_if(nodes, is_silent);
+  if (leaves_silent_member && !nodes.empty() && !is_bug_planted("silent_member_kept")) {
+    nodes.pop_back();
+  }
+  return nodes;
+}
+
+/// A request may be seconds old, and its sender dead. Nodes therefore join as voters only while
+/// `responsive_voters` remain a quorum without them, and can evict them again.
+void ChangePlanner::limit_joins(ViewChange& change,
+                                absl::btree_set<NodeId> responsive_voters) const {
+  for (const NodeId node : change.evicted) responsive_voters.erase(node);
+  const size_t remaining_count = context_.view.get_member_count() - change.evicted.size();
+  while (!change.joined.empty() && remaining_count < kMaxVoterCount &&
+         std::min(remaining_count + change.joined.size(), kMaxVoterCount) >=
+             2 * responsive_voters.size()) {
+    change.joined.pop_back();
+  }
+}
+
+bool ChangePlanner::has_caught_up(NodeId node, const RenewalRequest& request) const {
+  const View& view = context_.view;
+  return request.epoch == view.get_epoch() && request.incarnation >= view.get_incarnation(node);
+}
+
+bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) {
+  const View& view = context_.view;
+  if (view.is_member(node) || !has_caught_up(node, request)) return false;
+  const bool has_failed_link = std::ranges::any_of(request.unreachable_peers, [&](NodeId peer) {
+    return view.is_member(peer) && term_->leases.is_renewing(peer);
+  });
+  if (view.is_awaited(node)) return true;
+  if (has_failed_link || !backoff_.can_rejoin(node, context_.executor.get_time())) return false;
+  // It would pass the measurement while it is idle, and lose its lease again under load. A
+  // retired node gets no such load, and its applications need the lease.
+  const bool may_be_starved =
+      view.is_retired(node) &&
+      backoff_.can_rejoin(node, context_.executor.get_time(), kStarvedRejoinDelay);
+  if (!may_be_starved && term_->processors.is_outlier(request.processor_health) &&
+      !is_bug_planted("starved_node_rejoins")) {
+    return false;
+  }
+  // The members learn the address of a new incarnation only from its join.
+  return request.incarnation != view.get_incarnation(node) || verifier_.poll_verification(node);
+}
+
+}  // namespace mayfly

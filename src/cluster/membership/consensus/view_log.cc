@@ -1,0 +1,170 @@
+#include "cluster/membership/consensus/view_log.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/planted_bug.h"
+#include "cluster/membership/messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kPageBytes = 64 * kKiB;
+constexpr size_t kMaxConcurrentFetches = 4;
+constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kFetchRetryInterval = 100ms;
+/// TCP doubles its retransmission timeout throughout a link's fault, so a connection from that time
+/// can stay silent for as long again.
+constexpr Duration kLongAbsence = 5s;
+
+}  // namespace
+
+void update_voters(const View& view, std::vector<NodeId>& voters) {
+  std::erase_if(voters, [&](NodeId voter) { return !view.is_member(voter); });
+  const auto count_host_voters = [&](NodeId node) {
+    return std::ranges::count_if(voters, [&](NodeId voter) {
+      return view.get_host_index(voter) == view.get_host_index(node);
+    });
+  };
+  const auto get_sort_key = [&](NodeId node) {
+    return std::tuple(std::ranges::count(voters, node), count_host_voters(node),
+                      view.get_lease_id(node));
+  };
+  while (voters.size() < std::min<size_t>(kMaxVoterCount, view.get_member_count())) {
+    voters.push_back(std::ranges::min(view.get_members(), {}, get_sort_key));
+  }
+  absl::btree_set<uint32_t> hosts;
+  for (const NodeId voter : voters) hosts.insert(view.get_host_index(voter));
+  for (auto index = std::ssize(voters) - 1; index >= 0 && hosts.size() >= 3; --index) {
+    if (2 * count_host_voters(voters[index]) >= std::ssize(voters)) {
+      voters.erase(voters.begin() + index);
+    }
+  }
+}
+
+ViewLog::ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions& options)
+    : executor_(executor),
+      endpoint_(endpoint),
+      incarnation_(options.incarnation),
+      view_(options.host_indexes, options.shard_count),
+      addresses_(options.first_addresses) {
+  addresses_.resize(view_.get_node_count());
+  update_voters(view_, voters_);
+  endpoint_.handle_calls<HistoryRequest>(
+      [this](CallContext& call, HistoryRequest request) -> Task<Result<HistoryRequest::Reply>> {
+        co_return HistoryRequest::Reply{get_epoch(), read_page(call.sender, request.epoch)};
+      });
+}
+
+bool ViewLog::is_voter(NodeId node) const { return std::ranges::count(voters_, node) > 0; }
+
+bool ViewLog::can_vote() const {
+  return is_voter(endpoint_.get_self()) &&
+         (get_lease_id() != LeaseId{} || is_bug_planted("vote_after_restart"));
+}
+
+void ViewLog::append_change(Epoch epoch, const ViewChange& change) {
+  if (epoch.value != get_epoch().value + 1) return;
+  if (const Status status = view_.validate_change(change); !status) {
+    spdlog::error("ignoring the change of epoch {}: {}", epoch, status.get_error().to_string());
+    return;
+  }
+  update_connections(change);
+  changes_.push_back(change);
+  release_last_change();
+  const std::vector<ShardId> changed_shards = view_.apply_change(change);
+  update_voters(view_, voters_);
+  for (const auto& observer : observers_) observer(change, changed_shards);
+  changed_.notify_all();
+}
+
+void ViewLog::request_changes(Epoch epoch, NodeId source) {
+  if (epoch <= get_epoch() || fetch_sources_.size() >= kMaxConcurrentFetches) return;
+  if (fetch_sources_.insert(source).second) executor_.spawn(fetch_changes(source));
+}
+
+LeaseId ViewLog::get_lease_id() const {
+  const NodeId self = endpoint_.get_self();
+  return view_.get_incarnation(self) == incarnation_ ? view_.get_lease_id(self) : LeaseId{};
+}
+
+void ViewLog::add_observer(Membership::ViewObserver observer) {
+  observers_.push_back(std::move(observer));
+}
+
+Task<bool> ViewLog::wait_for_epoch(Epoch epoch, NodeId source, TimePoint deadline) {
+  while (get_epoch() < epoch && executor_.get_time() < deadline) {
+    request_changes(epoch, source);
+    co_await changed_.wait(std::min(deadline, executor_.get_time() + kFetchRetryInterval));
+  }
+  co_return get_epoch() >= epoch;
+}
+
+std::vector<ViewChange> ViewLog::read_page(NodeId reader, Epoch known_epoch) const {
+  const size_t end_index =
+      changes_.size() - (is_last_change_withheld_ && !view_.is_member(reader) ? 1 : 0);
+  std::vector<ViewChange> page;
+  size_t byte_count = 0;
+  for (size_t index = known_epoch.value - 1; index < end_index && byte_count < kPageBytes;
+       ++index) {
+    page.push_back(changes_[index]);
+    byte_count += encode(page.back()).bytes.size();
+  }
+  return page;
+}
+
+Task<> ViewLog::fetch_changes(NodeId source) {
+  // The changes of an early page can give `source` the address of an earlier incarnation, so none
+  // is applied before the last page has arrived.
+  const Epoch first_epoch = get_epoch();
+  std::vector<ViewChange> changes;
+  for (Epoch epoch = first_epoch;;) {
+    auto reply = co_await endpoint_.call(source, HistoryRequest{epoch},
+                                         {.deadline = executor_.get_time() + kFetchTimeout});
+    if (!reply) changes.clear();
+    if (!reply || reply->changes.empty()) break;
+    epoch.value += reply->changes.size();
+    std::ranges::move(reply->changes, std::back_inserter(changes));
+    if (epoch >= reply->epoch) break;
+  }
+  for (Epoch epoch = first_epoch; const ViewChange& change : changes) {
+    append_change({++epoch.value}, change);
+  }
+  fetch_sources_.erase(source);
+}
+
+/// Peers know a connection only by its rank, so this daemon's would displace its successor's.
+void ViewLog::disconnect_replaced_daemon() {
+  spdlog::error("another daemon has replaced this one as rank {}; calls on this node will fail",
+                endpoint_.get_self());
+  endpoint_.stop_sending();
+  for (NodeId peer; peer.value < view_.get_node_count(); ++peer.value) {
+    endpoint_.disconnect_peer(peer);
+  }
+}
+
+void ViewLog::update_connections(const ViewChange& change) {
+  const TimePoint now = executor_.get_time();
+  for (const NodeId node : change.evicted) {
+    endpoint_.disconnect_peer(node);
+    eviction_times_[node.value] = now;
+  }
+  for (const auto& [node, incarnation, address] : change.joined) {
+    const bool has_restarted = incarnation != view_.get_incarnation(node);
+    addresses_[node.value] = address;
+    if (node == endpoint_.get_self()) {
+      if (incarnation > incarnation_) disconnect_replaced_daemon();
+      // The peers' resets may have been lost, and a pause hides how long this node was away.
+      if (has_restarted || incarnation != incarnation_) continue;
+      for (const NodeId member : view_.get_members()) endpoint_.disconnect_peer(member);
+      continue;
+    }
+    if (has_restarted || now - eviction_times_[node.value] >= kLongAbsence) {
+      endpoint_.disconnect_peer(node);
+    }
+    if (has_restarted) endpoint_.set_address(node, address);
+  }
+}
+
+}  // namespace mayfly

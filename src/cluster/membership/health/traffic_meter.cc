@@ -1,0 +1,54 @@
+#include "cluster/membership/health/traffic_meter.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kSamplingInterval = 500ms;
+constexpr double kMinBusyBytesPerSecond = 4 * kMiB;
+constexpr double kBusyRateDivisor = 32;
+constexpr double kNearPeakRateDivisor = 4;
+/// Serving a small call takes about as much processor time as transferring this much.
+constexpr uint64_t kEquivalentBytesPerCall = 4 * kKiB;
+
+}  // namespace
+
+TrafficMeter::TrafficMeter(Executor& executor, const Endpoint& endpoint)
+    : executor_(executor), endpoint_(endpoint) {
+  executor_.spawn(run_sampling());
+}
+
+Task<> TrafficMeter::run_sampling() {
+  double peak_rate = 0;
+  while (true) {
+    const TimePoint start_time = executor_.get_time();
+    const EndpointTraffic start = endpoint_.get_traffic();
+    co_await sleep_for(kSamplingInterval);
+    const EndpointTraffic& end = endpoint_.get_traffic();
+    const double seconds = std::chrono::duration<double>(executor_.get_time() - start_time).count();
+    if (is_bug_planted("echoes_count_as_load")) echo_bytes_ = 0;
+    const auto subtract_echoes = [echo_bytes = std::exchange(echo_bytes_, 0)](uint64_t bytes) {
+      return bytes - std::min(bytes, echo_bytes);
+    };
+    const uint64_t received_bytes = subtract_echoes(end.received_bytes - start.received_bytes);
+    const uint64_t other_bytes =
+        subtract_echoes(end.sent_bytes - start.sent_bytes) +
+        (end.served_call_count - start.served_call_count) * kEquivalentBytesPerCall;
+    const double receive_rate = static_cast<double>(received_bytes) / seconds;
+    // Sent bytes are counted when they are queued, so their peak can exceed the link's rate.
+    peak_rate = std::max(peak_rate, receive_rate);
+    const double busy_rate = std::max(kMinBusyBytesPerSecond, peak_rate / kBusyRateDivisor);
+    if (is_bug_planted("busy_node_suspected")) continue;
+    is_receiving_bulk_ = receive_rate >= busy_rate;
+    const double other_rate = static_cast<double>(other_bytes) / seconds;
+    is_busy_ = receive_rate + other_rate >= busy_rate;
+    is_near_peak_ = is_busy_ &&
+                    std::max(receive_rate, other_rate) >= peak_rate / kNearPeakRateDivisor &&
+                    !is_bug_planted("saturation_counts_as_loss");
+  }
+}
+
+}  // namespace mayfly

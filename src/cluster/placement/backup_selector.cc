@@ -1,0 +1,60 @@
+#include "cluster/placement/backup_selector.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace mayfly {
+
+BackupSelector::BackupSelector(const View& view, uint32_t backup_count)
+    : view_(view), quota_(2 * divide_rounding_up(backup_count, view.get_member_count())) {
+  const std::vector<NodeId> members = view.get_members();
+  for (const NodeId node : members) {
+    candidates_.insert({.copy_count = view.count_copies(node), .node = node});
+    has_several_hosts_ |= view.get_host_index(node) != view.get_host_index(members.front());
+  }
+}
+
+NodeId BackupSelector::select_node(NodeId primary, std::span<const CopyId> fallback_copies) {
+  Candidate best;
+  Conflict best_conflict = Conflict::kSameNode;
+  for (const Candidate& candidate : candidates_) {
+    const Conflict conflict = find_conflict(candidate.node, primary, fallback_copies);
+    if (conflict < best_conflict) {
+      best = candidate;
+      best_conflict = conflict;
+    }
+    if (conflict == Conflict::kNone) break;
+  }
+  MAYFLY_CHECK(best_conflict != Conflict::kSameNode);
+  candidates_.erase(best);
+  ++best.copy_count;
+  ++best.new_copy_count;
+  best.used_quota_count = best.new_copy_count / quota_;
+  candidates_.insert(best);
+  return best.node;
+}
+
+std::vector<NodeId> BackupSelector::rank_nodes(NodeId primary,
+                                               std::span<const CopyId> fallback_copies) const {
+  std::vector<NodeId> nodes;
+  for (const Conflict conflict : {Conflict::kNone, Conflict::kSameHost, Conflict::kFallbackCopy}) {
+    for (const Candidate& candidate : candidates_) {
+      if (find_conflict(candidate.node, primary, fallback_copies) == conflict) {
+        nodes.push_back(candidate.node);
+      }
+    }
+  }
+  return nodes;
+}
+
+BackupSelector::Conflict BackupSelector::find_conflict(
+    NodeId node, NodeId primary, std::span<const CopyId> fallback_copies) const {
+  if (node == primary) return Conflict::kSameNode;
+  if (view_.is_retired(node)) return Conflict::kRetired;
+  if (std::ranges::count(fallback_copies, node, &CopyId::node) > 0) return Conflict::kFallbackCopy;
+  const bool is_same_host = view_.get_host_index(node) == view_.get_host_index(primary);
+  return has_several_hosts_ && is_same_host ? Conflict::kSameHost : Conflict::kNone;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,212 @@
+#include "frontend/fuse/inspection/writer_processes.h"
+
+#include "base/executor.h"
+#include "frontend/fuse/inspection/system_call.h"
+
+namespace mayfly {
+
+WriterProcesses::Handle* WriterProcesses::find_handle(FileHandle handle) {
+  const auto found = handles_.find(handle);
+  return found == handles_.end() ? nullptr : &found->second;
+}
+
+auto WriterProcesses::get_handles(FileId file) -> std::vector<Handle*> {
+  std::vector<Handle*> handles;
+  for (auto item = file_handles_.lower_bound({file, FileHandle()});
+       item != file_handles_.end() && item->first == file; ++item) {
+    handles.push_back(&handles_.at(item->second));
+  }
+  return handles;
+}
+
+Task<> WriterProcesses::add_handle(KernelFile file, pid_t thread) {
+  Handle handle{.file = file.id, .is_mappable = file.is_read_write};
+  handle.opener = co_await probe_.get_process_id(thread);
+  co_await RunUnlocked([&] { handle.last_process_id = read_last_process_id(); });
+  // Its data may be in a buffer when it dies.
+  handle.writers[handle.opener] = {.is_open = false, .is_synced = true, .has_written = false};
+  handles_[file.handle] = std::move(handle);
+  file_handles_.emplace(file.id, file.handle);
+}
+
+void WriterProcesses::record_emptying(FileHandle handle) {
+  record_write_of_opener(handle);
+  if (Handle* const found = find_handle(handle)) found->is_unwritten = true;
+}
+
+ThreadState WriterProcesses::remove_handle(FileId file, FileHandle handle) {
+  file_handles_.erase({file, handle});
+  const auto removed = handles_.extract(handle);
+  if (!removed) return ThreadState::kUnknown;
+  for (auto& [process, mapper] : removed.mapped().mappers) {
+    if (mapper.use_count() == 1) mapper_probes_.erase(process);
+  }
+  return removed.mapped().is_unwritten ? removed.mapped().holder_state : ThreadState::kUnknown;
+}
+
+void WriterProcesses::add_writer(FileHandle handle, pid_t process) {
+  if (Handle* const found = find_handle(handle)) {
+    found->writers[process == 0 ? found->opener : process] = {};
+    found->is_unwritten = false;
+  }
+}
+
+Task<> WriterProcesses::record_write(FileHandle handle, pid_t thread) {
+  add_writer(handle, co_await probe_.get_process_id(thread));
+}
+
+void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(handle, 0); }
+
+void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
+  record_write_of_opener(handle);
+  for (Handle* const other : get_handles(file)) {
+    if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
+  }
+}
+
+bool WriterProcesses::has_writeback(FileHandle handle) {
+  const Handle* const found = find_handle(handle);
+  return found != nullptr && found->has_writeback;
+}
+
+void WriterProcesses::record_sync(FileId file) {
+  for (Handle* const handle : get_handles(file)) {
+    for (auto& [process, writer] : handle->writers) writer.is_synced = true;
+    handle->is_unwritten = handle->has_unsynced_writeback = false;
+  }
+}
+
+auto WriterProcesses::record_flush(Handle& handle, pid_t process, ThreadState state) -> Flush {
+  const auto writer = handle.writers.find(process);
+  handle.has_opener_closed |= process == handle.opener;
+  // Any holder may have stored into a mapping. But pools terminate their idle workers.
+  bool is_writer = handle.has_unsynced_writeback && state == ThreadState::kCrashed;
+  bool is_synced = !handle.has_unsynced_writeback;
+  if (writer != handle.writers.end()) {
+    is_writer = true;
+    is_synced &= writer->second.is_synced;
+    writer->second.is_open = false;
+    if (state == ThreadState::kTerminated && is_synced && !writer->second.has_written)
+      state = ThreadState::kExited;
+    if (state >= ThreadState::kExited) handle.writers.erase(writer);
+  }
+  if (!is_writer) {
+    handle.holder_state = std::max(handle.holder_state, state);
+    const bool has_open_writer =
+        std::ranges::any_of(handle.writers, [](const auto& item) { return item.second.is_open; });
+    return {has_open_writer ? FlushCause::kNonWriter : FlushCause::kClose};
+  }
+  if (!is_killed(state)) return {};
+  return {is_synced ? FlushCause::kKilledSyncedWriter : FlushCause::kKilledWriter, state};
+}
+
+Task<FileHolder> WriterProcesses::find_holder(const Handle& handle, pid_t process, pid_t thread) {
+  if (inspector_ == nullptr || handle.opener == 0) co_return FileHolder::kUnknown;
+  HolderSearch search{handle.file, mount_device_, handle.is_mappable,
+                      thread,      {process},     handle.last_process_id};
+  for (const auto& [other, writer] : handle.writers) {
+    if (other != process) search.processes.push_back(other);
+  }
+  co_return co_await inspector_->try_query([search] { return find_file_holder(search); });
+}
+
+// The kernel releases a handle only after its flushes.
+auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Flush> {
+  if (find_handle(handle) == nullptr) co_return {};
+  const ThreadState state = co_await probe_.get_state(thread);
+  const pid_t process = co_await probe_.get_process_id(thread);
+  if (state == ThreadState::kUnknown) co_return {};
+  Flush flush = record_flush(*find_handle(handle), process, state);
+  const bool is_running = state == ThreadState::kRunning;
+  const bool may_keep_mapping = is_running && find_handle(handle)->is_mappable;
+  if (!find_handle(handle)->has_opener_closed) {
+    // The close is not the last, so only the caller's mappings matter.
+    if (!may_keep_mapping || inspector_ == nullptr) co_return flush;
+    const HolderSearch search{find_handle(handle)->file, mount_device_, true, thread, {}, 0};
+    const auto query = [search] { return has_own_mapping(search); };
+    if (co_await inspector_->try_query(query)) co_await add_mapper(handle, process);
+    co_return flush;
+  }
+  // Two processes in `execve` would wait for each other.
+  if (state == ThreadState::kExecuting || (flush.cause != FlushCause::kClose && !may_keep_mapping))
+    co_return flush;
+  const FileHolder holder =
+      co_await find_holder(*find_handle(handle), process, is_running ? thread : 0);
+  if (holder == FileHolder::kCallerMapping || (holder == FileHolder::kUnknown && may_keep_mapping &&
+                                               process == find_handle(handle)->opener)) {
+    co_await add_mapper(handle, process);
+  }
+  // The death of the process for which the file was emptied is marked only at the release.
+  const Handle& found = *find_handle(handle);
+  if (flush.cause == FlushCause::kClose && holder == FileHolder::kNone &&
+      !(found.is_unwritten && is_killed(found.holder_state))) {
+    flush.cause = FlushCause::kLastClose;
+  }
+  co_return flush;
+}
+
+Task<> WriterProcesses::add_mapper(FileHandle handle, pid_t process) {
+  std::shared_ptr<const MapperProbe> mapper = mapper_probes_[process].lock();
+  bool is_forked = false;
+  if (inspector_ != nullptr && (!mapper || mapper->is_forked())) {
+    const std::optional<bool> has_executed =
+        co_await inspector_->try_query([process] { return has_executed_program(process); });
+    is_forked = has_executed == false;
+    // A mapping of the new program needs a probe that the earlier `execve` does not end.
+    if (mapper && (!is_forked || mapper->has_executed())) mapper.reset();
+  }
+  if (!mapper) {
+    co_await RunUnlocked([&] { mapper = std::make_shared<MapperProbe>(process, is_forked); });
+    if (is_forked) (co_await CurrentExecutor()).spawn(watch_forked_mapper(mapper));
+  }
+  mapper_probes_[process] = mapper;
+  find_handle(handle)->mappers[process] = std::move(mapper);
+}
+
+/// A subprocess closes its descriptors just before `execve`, which causes no request.
+Task<> WriterProcesses::watch_forked_mapper(std::weak_ptr<const MapperProbe> mapper) {
+  constexpr Duration kMaxDelay = 10s;
+  for (Duration delay = 1ms; delay < kMaxDelay; delay *= 2) {
+    co_await sleep_for(delay);
+    const std::shared_ptr<const MapperProbe> probe = mapper.lock();
+    if (!probe || probe->has_executed()) co_return;
+    const pid_t process = probe->get_process_id();
+    if (co_await inspector_->try_query([process] { return has_executed_program(process); }) == true)
+      probe->record_execve();
+  }
+}
+
+Task<bool> WriterProcesses::is_writeback_awaited(FileId file) {
+  if (inspector_ == nullptr) co_return false;
+  absl::btree_set<pid_t> processes;
+  for (const Handle* const handle : get_handles(file)) {
+    for (const auto& [process, writer] : handle->writers) processes.insert(process);
+    for (const auto& [process, mapper] : handle->mappers) processes.insert(process);
+  }
+  const HolderSearch search{file, mount_device_, true, 0, {processes.begin(), processes.end()}, 0};
+  co_return co_await inspector_->try_query([search] { return has_writeback_waiter(search); });
+}
+
+Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
+  // A process can have one probe from before its `execve`, and one from after it.
+  absl::btree_set<std::pair<pid_t, std::shared_ptr<const MapperProbe>>> mappers;
+  for (const Handle* const handle : get_handles(file))
+    mappers.insert(handle->mappers.begin(), handle->mappers.end());
+  ThreadState worst_state = ThreadState::kUnknown;
+  if (mappers.empty()) co_return worst_state;
+  std::vector<pid_t> killed_processes;
+  co_await RunUnlocked([&] {
+    for (const auto& [process, mapper] : mappers) {
+      const ThreadState state = mapper->read_mapper_state();
+      worst_state = std::max(worst_state, state);
+      if (is_killed(state)) killed_processes.push_back(process);
+    }
+  });
+  for (const pid_t process : killed_processes) {
+    mapper_probes_.erase(process);
+    for (Handle* const handle : get_handles(file)) handle->mappers.erase(process);
+  }
+  co_return worst_state;
+}
+
+}  // namespace mayfly

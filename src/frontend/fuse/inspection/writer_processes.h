@@ -1,0 +1,112 @@
+#pragma once
+
+#include <atomic>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/fuse/inspection/caller_inspector.h"
+#include "frontend/fuse/inspection/file_holders.h"
+#include "frontend/fuse/inspection/process_probe.h"
+#include "frontend/fuse/page_cache/mapped_pages.h"
+#include "fs/api/file_system.h"
+
+namespace mayfly {
+
+/// Knows which processes have opened each writable handle or modified its file through it, in order
+/// to tell the death of one of them from a close. Methods run on the executor.
+///
+/// A close does not remove a process from a handle's writers, because it may have a duplicate of
+/// the descriptor. If it has none, its death sends no FLUSH.
+class WriterProcesses {
+ public:
+  enum class FlushCause : uint8_t {
+    kClose,      ///< Or `execve`, or an exit that no signal caused.
+    kLastClose,  ///< A `kClose` that leaves no descriptor or mapping of the handle.
+    kKilledWriter,
+    kKilledSyncedWriter,  ///< An fsync has followed all its modifications.
+    kNonWriter,  ///< It has only inherited the descriptor, and a writer has yet to close it.
+  };
+
+  struct Flush {
+    FlushCause cause = FlushCause::kClose;
+    ThreadState state = ThreadState::kUnknown;  ///< Of a killed writer.
+  };
+
+  /// Without an `inspector`, no close is known to be the last.
+  explicit WriterProcesses(CallerInspector* inspector) : inspector_(inspector) {}
+
+  /// Thread-safe.
+  void set_mount_device(dev_t device) { mount_device_ = device; }
+
+  Task<> add_handle(KernelFile file, pid_t thread);
+
+  /// Records that the process that opened `handle` has created or truncated the file.
+  void record_emptying(FileHandle handle);
+
+  /// Returns a killed state if the file was emptied for a process that died before its first write.
+  ThreadState remove_handle(FileId file, FileHandle handle);
+
+  Task<> record_write(FileHandle handle, pid_t thread);
+
+  /// For a write whose request names no thread.
+  void record_write_of_opener(FileHandle handle);
+
+  /// The kernel sends the stores of all mappings of `file` through the last mapped `handle`, so any
+  /// process that can have mapped the file may have made them.
+  void record_writeback(FileId file, FileHandle handle);
+
+  /// Returns whether a mapping of `handle` may ever have been written back.
+  bool has_writeback(FileHandle handle);
+
+  void record_sync(FileId file);
+  Task<Flush> classify_flush(FileHandle handle, pid_t thread);
+
+  /// Returns a killed state if a process that has closed its descriptor of a mapping of `file`, and
+  /// so sends no further FLUSH, has been killed since the last call. The kernel writes a dying
+  /// process's dirty pages back, so call this for each writeback.
+  Task<ThreadState> take_killed_mapper(FileId file);
+
+  /// Returns whether /proc shows a known user of a mapping of `file` waiting for its writeback.
+  Task<bool> is_writeback_awaited(FileId file);
+
+ private:
+  struct Writer {
+    bool is_open = true;     ///< Until the process's next FLUSH.
+    bool is_synced = false;  ///< An fsync has followed its modifications.
+    bool has_written = true;
+  };
+
+  struct Handle {
+    FileId file;
+    bool is_mappable = false;
+    pid_t opener = 0;
+    pid_t last_process_id = 0;  ///< See `HolderSearch`.
+    absl::flat_hash_map<pid_t, Writer> writers;
+    absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
+    bool is_unwritten = false;   ///< The open emptied the file, and no write or fsync has followed.
+    bool has_writeback = false;  ///< Of the file.
+    bool has_unsynced_writeback = false;               ///< Of the file.
+    bool has_opener_closed = false;                    ///< Any descriptor. Until then it has one.
+    ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
+  };
+
+  std::vector<Handle*> get_handles(FileId file);
+  static Flush record_flush(Handle& handle, pid_t process, ThreadState state);
+  /// `thread` is 0 if `process` is exiting.
+  Task<FileHolder> find_holder(const Handle& handle, pid_t process, pid_t thread);
+  Task<> add_mapper(FileHandle handle, pid_t process);
+  Task<> watch_forked_mapper(std::weak_ptr<const MapperProbe> mapper);
+  Handle* find_handle(FileHandle handle);
+  void add_writer(FileHandle handle, pid_t process);
+
+  CallerInspector* const inspector_;
+  std::atomic<dev_t> mount_device_ = 0;
+  ProcessProbe probe_;
+  absl::flat_hash_map<FileHandle, Handle> handles_;
+  absl::btree_set<std::pair<FileId, FileHandle>> file_handles_;
+  /// The handles of a process share one, since it has a descriptor.
+  absl::flat_hash_map<pid_t, std::weak_ptr<const MapperProbe>> mapper_probes_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,91 @@
+#include "frontend/fuse/mount/notifier.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "frontend/fuse/mount/message.h"
+
+namespace mayfly {
+namespace {
+
+int store_bytes(int device, FileId file, uint64_t offset, iovec bytes) {
+  const fuse_notify_store_out store = {
+      .nodeid = file.value, .offset = offset, .size = static_cast<uint32_t>(bytes.iov_len)};
+  return send_message(device, {.error = FUSE_NOTIFY_STORE}, view_bytes(store), bytes);
+}
+
+int invalidate_range(int device, FileRange range) {
+  // A negative offset selects no page.
+  const int64_t offset = range.begin < range.end ? static_cast<int64_t>(range.begin) : -1;
+  const fuse_notify_inval_inode_out invalidation = {range.file.value, offset,
+                                                    static_cast<int64_t>(range.end - range.begin)};
+  return send_message(device, {.error = FUSE_NOTIFY_INVAL_INODE}, view_bytes(invalidation));
+}
+
+/// With ENOENT the kernel has already dropped the inode.
+Status convert_code(int code) {
+  if (code == 0 || code == ENOENT) return {};
+  return make_system_error(code, "cannot update cached pages");
+}
+
+}  // namespace
+
+Status Notifier::start_threads() {
+  return threads_.start_threads(device_, [] { return 0; });
+}
+
+Task<Status> Notifier::invalidate_pages(FileRange range, uint64_t minimum_size) {
+  return run_notification([device = device_, range, minimum_size] {
+    // The old last page ends in zeros, which a reader would see if the size were raised first.
+    const int code = invalidate_range(device, range);
+    // FUSE has no notification for a size. But the kernel extends a file before it copies the data
+    // of a STORE, so a store of the last byte from a null pointer changes only the size.
+    if (minimum_size > 0) store_bytes(device, range.file, minimum_size - 1, {nullptr, 1});
+    return code;
+  });
+}
+
+Task<Result<Page>> Notifier::retrieve_page(FileId file, uint64_t offset) {
+  const fuse_notify_retrieve_out request = {.notify_unique = ++last_retrieval_id_,
+                                            .nodeid = file.value,
+                                            .offset = offset,
+                                            .size = static_cast<uint32_t>(get_page_size())};
+  Retrieval retrieval;
+  retrievals_.emplace(request.notify_unique, &retrieval);
+  const absl::Cleanup erase_retrieval = [&] { retrievals_.erase(request.notify_unique); };
+  int code = 0;
+  co_await RunUnlocked(
+      [&] { code = send_message(device_, {.error = FUSE_NOTIFY_RETRIEVE}, view_bytes(request)); });
+  CO_RETURN_IF_ERROR(convert_code(code));
+  while (code == 0 && !retrieval.page) co_await retrieval.completed.wait();
+  co_return std::move(retrieval.page).value_or(Page());
+}
+
+Task<> Notifier::send_blocking_reply(uint64_t request_id, int code, std::vector<std::byte> bytes) {
+  PrivateThreads::Operation send_reply = [device = device_, request_id, code,
+                                          bytes = std::move(bytes)]() mutable {
+    return send_message(device, {.error = -code, .unique = request_id},
+                        {bytes.data(), bytes.size()});
+  };
+  co_await threads_.run_operation(std::move(send_reply));
+}
+
+void Notifier::invalidate_attributes(FileId file) const { invalidate_range(device_, {file}); }
+
+bool Notifier::process_message(std::span<const std::byte> message) {
+  const auto reply = parse_message<fuse_notify_retrieve_in>(message);
+  if (reply.header.opcode != FUSE_NOTIFY_REPLY) return false;
+  const PageView bytes = message.subspan(sizeof(reply));
+  executor_.post(
+      [this, id = reply.header.unique, page = Page(bytes.begin(), bytes.end())]() mutable {
+        Retrieval& retrieval = *retrievals_.at(id);
+        retrieval.page = std::move(page);
+        retrieval.completed.notify_one();
+      });
+  return true;
+}
+
+Task<Status> Notifier::run_notification(PrivateThreads::Operation operation) {
+  co_return convert_code(co_await threads_.run_operation(std::move(operation)));
+}
+
+}  // namespace mayfly

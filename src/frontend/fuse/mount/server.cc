@@ -1,0 +1,177 @@
+#include "frontend/fuse/mount/server.h"
+
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <functional>
+
+#include "frontend/fuse/mount/dispatcher.h"
+#include "frontend/fuse/mount/kernel_version.h"
+#include "frontend/fuse/mount/lease_monitor.h"
+#include "frontend/fuse/mount/message.h"
+#include "frontend/fuse/mount/private_files.h"
+#include "fs/cache/file_cache.h"
+
+namespace mayfly {
+namespace {
+
+/// FUSE_DIRECT_IO_ALLOW_MMAP (Linux 6.6) in the `flags2` of INIT. libfuse 3.14 does not know it, so
+/// the server reads it from the request and adds it to the reply.
+constexpr uint32_t kDirectMappingsFlag = 1 << (36 - 32);
+
+/// The part of `front_end_bytes`, as a divisor, that holds the records of directories.
+constexpr uint64_t kNodeMemoryDivisor = 12;
+
+/// Whether the next reply of this thread is to an INIT that offered `kDirectMappingsFlag`.
+thread_local bool should_accept_direct_mappings = false;
+
+bool offers_direct_mappings(std::span<const std::byte> message) {
+  const auto init = parse_message<fuse_init_in>(message);
+  return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0;
+}
+
+/// Returns whether /proc shows the daemon the system calls of its user's processes.
+bool can_inspect_callers() {
+  constexpr ino_t kInitialPidNamespace = 0xEFFFFFFC;  // PROC_PID_INIT_INO
+  constexpr int kNoAttachScope = 3;
+  struct stat status = {};
+  if (::stat("/proc/self/ns/pid", &status) != 0 || status.st_ino != kInitialPidNamespace)
+    return false;
+  int ptrace_scope = 0;
+  std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> ptrace_scope;
+  return ptrace_scope == 0 || (::geteuid() == 0 && ptrace_scope < kNoAttachScope);
+}
+
+/// `DirectReads` fails some reads of callers that it cannot inspect. MAYFLY_FUSE_DIRECT_READS, 0 or
+/// 1, overrides the choice where both modes store every `write`. See
+/// journal/page-cache-correction.md.
+bool should_use_direct_reads() {
+  // The test suite runs the mode of older kernels on any host.
+  if (std::getenv("MAYFLY_TEST_CACHED_MODE") != nullptr) return false;
+  if (does_writeback_zero_pages()) return true;
+  const char* value = std::getenv("MAYFLY_FUSE_DIRECT_READS");
+  return value != nullptr && *value != '\0' ? std::string_view(value) == "1"
+                                            : can_inspect_callers();
+}
+
+ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher*/) {
+  if (std::exchange(should_accept_direct_mappings, false) && part_count == 2 &&
+      parts[1].iov_len == sizeof(fuse_init_out)) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectMappingsFlag;
+  }
+  return ::writev(device, parts, part_count);
+}
+
+class SessionServer final : public FuseServer {
+ public:
+  SessionServer(ThreadedExecutor& executor, FileSystem& file_system, ClientMemory& client_memory,
+                int device, const MemoryBudget& budget)
+      : channel_(executor, device,
+                 budget.front_end_bytes - budget.front_end_bytes / kNodeMemoryDivisor,
+                 std::bind_front(&SessionServer::process_message, this)),
+        notifier_(executor, device),
+        private_files_(executor, device, notifier_),
+        page_cache_(
+            executor, file_system, notifier_, private_files_, budget.mapped_page_bytes,
+            std::bind_front(&SessionServer::may_hold_inode_lock, this),
+            [this](pid_t thread) {
+              return inspector_.try_query([thread] { return is_blocked_in_page_fault(thread); });
+            }),
+        inspector_(executor),
+        resolver_(executor, file_system,
+                  [this](pid_t thread) {
+                    return inspector_.try_query([thread] { return find_rename_call(thread); });
+                  }),
+        names_(executor, file_system, resolver_, page_cache_, client_memory),
+        files_(file_system, resolver_, page_cache_, &inspector_),
+        direct_reads_(executor, file_system, files_, page_cache_, notifier_, inspector_),
+        write_guard_(file_system, files_, names_, page_cache_, private_files_, inspector_),
+        nodes_(budget.front_end_bytes / kNodeMemoryDivisor),
+        dispatcher_{
+            executor,
+            channel_,
+            nodes_,
+            client_memory,
+            notifier_,
+            {file_system, page_cache_, resolver_, names_, files_, direct_reads_, write_guard_}} {}
+
+  Status start_session(FileDescriptor device, const std::filesystem::path& directory) {
+    RETURN_IF_ERROR(notifier_.start_threads());
+    RETURN_IF_ERROR(inspector_.start_threads());
+    const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
+    const fuse_custom_io io = {.writev = write_reply,
+                               .read = [](int descriptor, void* buffer, size_t size, void*) {
+                                 return ::read(descriptor, buffer, size);
+                               }};
+    fuse_args arguments = {};
+    ::fuse_opt_add_arg(&arguments, "mayfly");
+    session_.reset(::fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &dispatcher_));
+    ::fuse_opt_free_args(&arguments);
+    if (!session_ || ::fuse_session_custom_io(session_.get(), &io, device.get()) != 0) {
+      return make_error(EIO, "cannot create the FUSE session");
+    }
+    device.release();  // The session closes it.
+    RETURN_IF_ERROR(channel_.start_reading());
+    RETURN_IF_ERROR(private_files_.start_threads(directory));
+    files_.set_mount_device(private_files_.get_mount_device());
+    direct_reads_.set_mount_device(private_files_.get_mount_device());
+    return {};
+  }
+
+  FileCache::MountHandler make_mount_handler() {
+    return std::bind_front(&PageCache::update_mount, &page_cache_);
+  }
+
+  PageCache& get_page_cache() { return page_cache_; }
+  KernelFiles& get_kernel_files() override { return files_; }
+
+ private:
+  Task<bool> may_hold_inode_lock(pid_t thread) {
+    const auto query = [thread] { return is_call_without_inode_lock(thread); };
+    co_return !co_await inspector_.try_query(query);
+  }
+
+  void process_message(std::span<std::byte> message) {
+    if (notifier_.process_message(message) || private_files_.process_message(message)) return;
+    if (offers_direct_mappings(message)) {
+      if (should_use_direct_reads()) files_.enable_direct_reads();
+      should_accept_direct_mappings = true;
+    }
+    const fuse_buf buffer = {.size = message.size(), .mem = message.data()};
+    ::fuse_session_process_buf(session_.get(), &buffer);
+  }
+
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, ::fuse_session_destroy};
+  FuseChannel channel_;
+  Notifier notifier_;
+  PrivateFiles private_files_;
+  PageCache page_cache_;
+  CallerInspector inspector_;
+  PathResolver resolver_;
+  NamespaceOperations names_;
+  FileOperations files_;
+  DirectReads direct_reads_;
+  WriteGuard write_guard_;
+  DirectoryNodes nodes_;
+  Dispatcher dispatcher_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FuseServer>> FuseServer::create(
+    ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
+    Membership& membership, ClientMemory& client_memory, FileDescriptor device,
+    const std::filesystem::path& directory, const MemoryBudget& budget) {
+  auto server =
+      std::make_unique<SessionServer>(executor, file_system, client_memory, device.get(), budget);
+  RETURN_IF_ERROR(server->start_session(std::move(device), directory));
+  executor.run_callback([&] {
+    file_cache.set_mount_handler(server->make_mount_handler());
+    executor.spawn(monitor_lease(executor, membership, server->get_page_cache()));
+  });
+  return server;
+}
+
+}  // namespace mayfly

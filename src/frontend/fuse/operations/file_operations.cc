@@ -1,0 +1,337 @@
+#include "frontend/fuse/operations/file_operations.h"
+
+#include <fcntl.h>
+
+#include "frontend/fuse/mount/kernel_version.h"
+#include "frontend/fuse/operations/allocation_mode.h"
+#include "frontend/fuse/operations/read_destination.h"
+#include "fs/api/client.h"
+
+namespace mayfly {
+
+Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId file) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await resolver_.get_attributes(caller, file));
+  CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(attributes));
+  co_return attributes;
+}
+
+Task<Result<Attributes>> FileOperations::get_open_file_attributes(Caller caller,
+                                                                  fuse_file_info info) {
+  const KernelFile file = files_.at(info.fh);
+  if (file.is_writable && !file.is_read_write) return get_attributes(caller, file.id);
+  return revalidate_for_reading(file, /*may_have_inode_lock=*/true);
+}
+
+Task<> FileOperations::revalidate_after_read(FileHandle handle, uint64_t end) {
+  const auto found = files_.find(handle.value);
+  if (found == files_.end()) co_return;
+  const KernelFile file = found->second;
+  if (!co_await page_cache_.needs_revalidation_after_read(file.id, end)) co_return;
+  std::ignore = co_await revalidate_for_reading(file, /*may_have_inode_lock=*/false);
+}
+
+Task<Result<Attributes>> FileOperations::revalidate_for_reading(KernelFile file,
+                                                                bool may_have_inode_lock) {
+  // Parallel HDF5 reads what another rank has written with only a barrier in between.
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await file_system_.measure_attributes(file.id));
+  if (file.is_read_write && attributes.has_several_writers && page_cache_.is_file_open(file.id))
+    page_cache_.mark_outdated(file.id);
+  CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(attributes, may_have_inode_lock));
+  co_return attributes;
+}
+
+Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
+                                                      std::string name, mode_t mode, int flags) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  // Another node may have created the file since the kernel's lookup.
+  OpenOptions options = make_open_options(flags);
+  options.required_access = get_required_access(flags);
+  options.user = caller.user;
+  const Result<OpenedFile> opened =
+      co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS, options);
+  // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.
+  if (opened.get_code() == EEXIST && !options.is_exclusive) co_return Error{ESTALE};
+  CO_RETURN_IF_ERROR(opened);
+  Attributes attributes = opened->attributes;
+  if (page_cache_.is_file_open(attributes.id)) {
+    co_await page_cache_.prepare_forced_reply(attributes, /*is_truncate=*/false);
+  }
+  CO_ASSIGN_OR_RETURN(const OpenReply reply,
+                      co_await register_file(caller, *opened, flags, attributes.size == 0));
+  co_return CreateReply{{attributes}, reply};
+}
+
+Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, get_required_access(flags)));
+  OpenOptions options = make_open_options(flags);
+  options.required_access = get_required_access(flags);
+  // The kernel uses its size for reading, and for the descriptor's offset after an append.
+  options.ignores_size =
+      (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY && !page_cache_.has_readers(file);
+  // The kernel holds writebacks back only for a SETATTR. One that has checked the old size would
+  // extend the file again.
+  MappedPages::Transfer lock;
+  if (options.truncates) lock = co_await page_cache_.get_mapped_pages().lock_transfers(file);
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await file_system_.open_file(file, options));
+  lock.credit = {};
+  co_return co_await register_file(caller, opened, flags, options.truncates);
+}
+
+Task<Result<ReadReply>> FileOperations::read_pages(fuse_file_info info, pid_t thread,
+                                                   uint64_t offset, uint64_t length) {
+  CO_ASSIGN_OR_RETURN(MappedPages::PageData data,
+                      co_await page_cache_.read_pages(get_file(info), offset, length, thread));
+  std::shared_ptr<void> transfer = std::move(data.transfer);
+  co_return ReadReply{offset, static_cast<ReadResult&&>(data), std::move(transfer)};
+}
+
+Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, WriteAttempt& attempt,
+                                                FuseChannel::Payload payload) {
+  const pid_t thread = attempt.thread;
+  const uint64_t offset = attempt.offset;
+  KernelFile file = files_.at(info.fh);
+  // Only a write from a process's own buffer names a lock owner, as with O_DIRECT.
+  file.is_direct |= info.lock_owner != 0;
+  const size_t size = payload.bytes.size();
+  const FileRange range = {file.id, offset, offset + size};
+  // This may wait for writebacks, which need `resident_overflow_`. Linux 6.6 does it itself.
+  if (file.is_direct && !file.is_append && !info.writepage && !uses_direct_reads_ &&
+      page_cache_.get_mapped_pages().has_pages(range)) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.invalidate_range(range));
+    co_await page_cache_.get_mapped_pages().wait_for_transfers(file.id);
+  }
+  if (payload.is_in_file) {
+    // A stalled writeback holds further memory, which only the credit bounds.
+    co_await FuseChannel::admit_payload(payload, resident_overflow_, /*may_yield=*/!info.writepage);
+  }
+  if (info.writepage) {
+    const ThreadState mapper_state = co_await writers_.take_killed_mapper(file.id);
+    if (is_killed(mapper_state)) co_await mark_killed_writer(file, mapper_state);
+    writers_.record_writeback(file.id, file.handle);
+    const auto is_awaited = [&] { return writers_.is_writeback_awaited(file.id); };
+    co_await page_cache_.delay_writeback(file.id, std::cref(is_awaited));
+    co_await page_cache_.write_back_pages(file, offset, payload.bytes);
+    co_return size;
+  }
+  const auto mode = append_modes_.find({info.fh, thread});
+  const bool is_append = mode == append_modes_.end() ? (info.flags & O_APPEND) != 0
+                                                     : mode->second == AppendMode::kAppend;
+  const Result<StoredRange> stored =
+      co_await store_request({file, thread, offset, payload.bytes, is_append}, info.flags, attempt);
+  payload = {};
+  const size_t count = stored ? std::min(size, stored->length) : 0;
+  if (!stored || count < size) co_await page_cache_.abort_write(file, range);
+  CO_RETURN_IF_ERROR(stored);
+  co_await writers_.record_write(file.handle, thread);
+  CO_RETURN_IF_ERROR(
+      co_await page_cache_.finish_write(file, {file.id, offset, offset + count}, stored->offset));
+  // The kernel sends no FSYNC after a direct write with O_SYNC or O_DSYNC.
+  if ((info.flags & O_DSYNC) == 0) co_return count;
+  CO_RETURN_IF_ERROR(co_await sync_handle(info));
+  if (file.is_direct) CO_RETURN_IF_ERROR(co_await page_cache_.propagate_writes(file.id));
+  co_return count;
+}
+
+auto FileOperations::store_request(WriteCalls::Request request, int flags, WriteAttempt& attempt)
+    -> Task<Result<StoredRange>> {
+  using enum PageCache::Zeroing;
+  const KernelFile file = request.file;
+  const PageCache::Zeroing zeroing = page_cache_.find_zeroing(file, request.offset, request.bytes);
+  request.may_be_zeroed = zeroing != kNone;
+  // The base of a page has the bytes that the kernel has sent.
+  std::vector<std::byte> received;
+  if (request.may_be_zeroed) received.assign(request.bytes.begin(), request.bytes.end());
+  CO_ASSIGN_OR_RETURN(const WriteCalls::Plan plan, co_await write_calls_.plan_write(request));
+  attempt.call = plan.call;
+  attempt.is_append = plan.is_append;
+  attempt.may_have_stored = plan.stored && plan.stored->length > 0;
+  const auto store_bytes = [&]() -> Task<Result<StoredRange>> {
+    if (plan.stored && plan.stored->length == 0) co_return Error{ENOSPC};
+    CO_RETURN_IF_ERROR(attempt.refusal);
+    if (zeroing == kLikely && !plan.is_verified) co_return Error{EINTR};
+    CO_ASSIGN_OR_RETURN(
+        const MappedPages::Transfer transfer,
+        co_await page_cache_.begin_write(
+            file, request.offset, request.may_be_zeroed ? std::span(received) : request.bytes,
+            request.may_be_zeroed));
+    attempt.may_have_stored = true;
+    if (plan.stored) co_return *plan.stored;
+    if (!plan.call_bytes.empty())
+      co_return co_await append_bytes(file.handle, plan.call_bytes, flags, attempt);
+    if (plan.is_append) co_return co_await append_bytes(file.handle, request.bytes, flags, attempt);
+    CO_RETURN_IF_ERROR(
+        co_await file_system_.write_file(file.handle, request.offset, request.bytes));
+    co_return StoredRange{request.offset, request.bytes.size()};
+  };
+  const Result<StoredRange> stored = co_await store_bytes();
+  write_calls_.finish_write(request, stored ? std::optional(*stored) : std::nullopt);
+  co_return stored;
+}
+
+/// Returns the prefix of `bytes` that a full store has accepted, unless it is empty.
+auto FileOperations::append_bytes(FileHandle handle, std::span<const std::byte> bytes, int flags,
+                                  WriteAttempt& attempt) -> Task<Result<StoredRange>> {
+  std::optional<ByteRange> prefix;
+  const Result<uint64_t> offset = co_await file_system_.append_file(handle, bytes, &prefix);
+  if (offset) co_return StoredRange{*offset, bytes.size()};
+  attempt.may_have_stored = !prefix || prefix->get_length() > 0;
+  // `fuse_direct_IO` would turn a short count into EIO.
+  const bool allows_short_count = (flags & O_DIRECT) == 0 || (attempt.call && uses_direct_reads_);
+  if (!prefix || !attempt.may_have_stored || !allows_short_count) co_return offset.get_error();
+  co_return StoredRange{prefix->begin, prefix->get_length()};
+}
+
+Task<Status> FileOperations::allocate_range(fuse_file_info info, pid_t thread, int mode,
+                                            uint64_t offset, uint64_t length) {
+  const KernelFile file = files_.at(info.fh);
+  CO_ASSIGN_OR_RETURN(const Allocation allocation, decode_allocation(mode, offset, length));
+  if (allocation.erases_data) co_await page_cache_.recover_dropped_pages(file.id);
+  CO_RETURN_IF_ERROR(co_await file_system_.allocate_range(file.handle, allocation));
+  if (allocation.erases_data) {
+    page_cache_.get_mapped_pages().get_written_pages().record_truncation(
+        {file.id, offset, offset + length});
+  }
+  if (allocation.keeps_size && !allocation.erases_data) co_return {};
+  co_await writers_.record_write(file.handle, thread);
+  uint64_t end = offset + length;
+  if (!allocation.keeps_size) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.propagate_resize(file.id, end));
+  }
+  page_cache_.record_resize(file.id);
+  if (allocation.keeps_size) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
+    CO_RETURN_IF_ERROR(co_await page_cache_.invalidate_range({file.id, offset, end}));
+    end = std::min(end, attributes.size);
+  }
+  // The kernel would otherwise zero parts of pages itself, which a writeback would take for stores.
+  const uint64_t begin = allocation.erases_data ? std::min(offset, end) : end;
+  co_return co_await page_cache_.apply_external_write({file.id, begin, end});
+}
+
+Task<Result<IoctlReply>> FileOperations::set_append_mode(Caller caller, fuse_file_info info,
+                                                         AppendMode mode) {
+  if (!get_file(info).is_writable) co_return Error{EBADF};
+  if ((mode == AppendMode::kAppend && !get_file(info).is_direct) || caller.thread == 0)
+    co_return Error{EOPNOTSUPP};
+  if (mode != AppendMode::kDefault) {
+    append_modes_[{info.fh, caller.thread}] = mode;
+  } else {
+    append_modes_.erase({info.fh, caller.thread});
+  }
+  co_return IoctlReply();
+}
+
+Task<Status> FileOperations::sync_file(fuse_file_info info) {
+  co_await page_cache_.recover_dropped_pages(get_file(info).id);
+  CO_RETURN_IF_ERROR(co_await sync_handle(info));
+  co_return co_await page_cache_.propagate_writes(get_file(info).id);
+}
+
+Task<Status> FileOperations::sync_handle(fuse_file_info info) {
+  CO_RETURN_IF_ERROR(co_await page_cache_.take_writeback_error(get_file(info)));
+  writers_.record_sync(get_file(info).id);
+  co_return co_await file_system_.sync_file({info.fh});
+}
+
+// The mark outlasts a timeout, and any other failure means that the file is gone.
+Task<> FileOperations::mark_killed_writer(KernelFile file, ThreadState state, bool is_synced) {
+  std::ignore = co_await file_system_.set_attributes(
+      file.id, {.marks_killed_writer = !is_synced,
+                .marks_killed_synced_writer = is_synced,
+                .was_writer_terminated = state == ThreadState::kTerminated,
+                .was_writer_appending = file.is_append});
+}
+
+Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
+  using enum WriterProcesses::FlushCause;
+  if (get_file(info).is_read_write) co_await page_cache_.recover_dropped_pages(get_file(info).id);
+  const auto [cause, state] = co_await writers_.classify_flush({info.fh}, thread);
+  if (is_killed(state))
+    co_await mark_killed_writer(get_file(info), state, cause == kKilledSyncedWriter);
+  Status synced;
+  if (cause == kLastClose) synced = co_await file_system_.flush_last_descriptor({info.fh});
+  if (cause == kClose || cause == kKilledWriter)
+    synced = co_await file_system_.flush_file({info.fh});
+  CO_RETURN_IF_ERROR(co_await locks_.release_process_locks(get_file(info), info.lock_owner));
+  // A writeback does not name the process that has stored.
+  const bool may_have_written = cause != kNonWriter || writers_.has_writeback({info.fh});
+  if (synced && may_have_written && get_file(info).is_writable)
+    synced = co_await file_system_.update_mounts(get_file(info).id, MountAction::kRevalidate);
+  if (!synced || !get_file(info).is_read_write) co_return synced;
+  // The close of a duplicate, as in a child, must not take the error from the writer.
+  co_return page_cache_.check_writebacks(get_file(info));
+}
+
+Task<Status> FileOperations::release_file(fuse_file_info info) {
+  const KernelFile file = files_.extract(info.fh).mapped();
+  co_await page_cache_.remove_file(file);
+  // Stores may have followed the last FLUSH. No call waits for a RELEASE.
+  if (writers_.has_writeback(file.handle)) {
+    (co_await CurrentExecutor())
+        .spawn(discard_status(file_system_.update_mounts(file.id, MountAction::kRevalidate)));
+  }
+  write_calls_.remove_handle(file.handle);
+  append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
+                      append_modes_.lower_bound({info.fh + 1, 0}));
+  const ThreadState holder_state = writers_.remove_handle(file.id, file.handle);
+  if (is_killed(holder_state)) co_await mark_killed_writer(file, holder_state);
+  co_await locks_.discard_fenced_stores(file);
+  const Status closed = co_await file_system_.close_file(file.handle);
+  co_await locks_.remove_handle(file);
+  page_cache_.drop_closed_file(file.id);
+  co_return closed;
+}
+
+Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool should_wait,
+                                      pid_t thread, std::stop_token interruption) {
+  if (!should_wait) interruption = {};
+  while (true) {
+    const Status status = co_await locks_.set_lock(get_file(info), lock, interruption);
+    // Linux detects no deadlocks of OFD locks, since another thread of the owner may unlock.
+    if (status.get_code() != EDEADLK || !is_waiting_for_ofd_lock(thread)) co_return status;
+  }
+}
+
+bool FileOperations::has_handle(FileId file, FileHandle handle) const {
+  const auto found = files_.find(handle.value);
+  return found != files_.end() && found->second.id == file;
+}
+
+/// A process may have closed the file, stored into its mapping and exited.
+Task<Status> FileOperations::collect_unmapped_stores(KernelFile file, int flags) {
+  CO_RETURN_IF_ERROR(co_await file_system_.update_mounts(file.id, MountAction::kWriteBack));
+  if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0) co_return {};
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await file_system_.measure_attributes(file.id));
+  co_return co_await page_cache_.revalidate_file(attributes);
+}
+
+Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile opened, int flags,
+                                                      bool has_emptied_file) {
+  const int access_mode = flags & O_ACCMODE;
+  const bool is_append = access_mode != O_RDONLY && (flags & O_APPEND) != 0;
+  // The page cache would split an append at page boundaries.
+  const bool has_direct_writes = is_append || access_mode == O_WRONLY;
+  const KernelFile file = {.id = opened.attributes.id,
+                           .handle = opened.handle,
+                           .is_writable = access_mode != O_RDONLY,
+                           .is_read_write = access_mode == O_RDWR,
+                           .is_append = is_append,
+                           .is_direct = uses_direct_reads_ || has_direct_writes};
+  files_.emplace(file.handle.value, file);
+  const bool is_empty =
+      (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));
+  Status added = co_await page_cache_.add_file(file, opened.attributes, is_empty);
+  const bool may_have_remote_writer =
+      file.is_writable ? opened.attributes.has_several_writers : opened.attributes.has_writer;
+  if (added && may_have_remote_writer && does_munmap_queue_writebacks())
+    added = co_await collect_unmapped_stores(file, flags);
+  if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);
+  if (has_emptied_file) writers_.record_emptying(file.handle);
+  if (added) co_return OpenReply{file.handle.value, file.is_direct};
+  std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
+  co_return added.get_error();
+}
+
+}  // namespace mayfly

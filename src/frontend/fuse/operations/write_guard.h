@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "frontend/fuse/operations/file_operations.h"
+#include "frontend/fuse/operations/hidden_write_errors.h"
+#include "frontend/fuse/operations/namespace_operations.h"
+
+namespace mayfly {
+
+/// Corrects two effects of the kernel's `fuse_direct_IO`, which serves AIO, io_uring and, in the
+/// cached mode, O_DIRECT. Methods run on the executor.
+///
+/// - It sends all requests of a call at once, so those of an append must be stored in their order.
+/// - After a failed write beyond its size it truncates the file to that size, which may lack the
+///   writes of other nodes. That request equals the one of an `ftruncate`.
+///
+/// It also reports the `HiddenWriteErrors` of synchronous calls.
+class WriteGuard {
+ public:
+  WriteGuard(FileSystem& file_system, FileOperations& files, NamespaceOperations& names,
+             PageCache& page_cache, KernelDescriptors& descriptors, CallerInspector& inspector)
+      : file_system_(file_system),
+        files_(files),
+        names_(names),
+        page_cache_(page_cache),
+        descriptors_(descriptors),
+        inspector_(inspector) {}
+
+  /// Call it in the order of the kernel's requests.
+  Task<Result<size_t>> write_file(fuse_file_info info, pid_t thread, uint64_t offset,
+                                  FuseChannel::Payload payload);
+
+  /// Skips a truncate that may be the rollback of a write, and fails with EINTR if it would have
+  /// changed the size.
+  Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
+                                          int fields, std::optional<FileHandle> handle);
+
+  Task<Status> flush_file(fuse_file_info info, pid_t thread);
+  Task<Status> sync_file(fuse_file_info info);
+
+  Task<Status> release_file(fuse_file_info info) {
+    hidden_errors_.erase({info.fh});
+    failed_write_ends_.erase({info.fh});
+    return files_.release_file(info);
+  }
+
+ private:
+  /// The kernel's inode lock serializes appends, so all requests in a queue belong to one call.
+  struct AppendQueue {
+    CreditPool mutex{1};
+    size_t request_count = 0;
+    Status status;
+  };
+
+  Task<Result<size_t>> append_in_order(FileHandle handle, size_t length,
+                                       Task<Result<size_t>> append);
+  Task<bool> is_in_asynchronous_call(pid_t thread);
+  Task<Result<bool>> may_be_rollback(pid_t thread, FileId file, FileHandle handle, uint64_t size);
+
+  FileSystem& file_system_;
+  FileOperations& files_;
+  NamespaceOperations& names_;
+  PageCache& page_cache_;
+  KernelDescriptors& descriptors_;
+  CallerInspector& inspector_;
+  absl::node_hash_map<FileHandle, AppendQueue> append_queues_;
+  absl::node_hash_map<FileHandle, HiddenWriteErrors> hidden_errors_;
+  absl::flat_hash_map<FileHandle, uint64_t> failed_write_ends_;  ///< Since the last truncate.
+};
+
+}  // namespace mayfly

@@ -1,0 +1,275 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <memory>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "frontend/fuse/page_cache/mapped_pages.h"
+
+namespace mayfly {
+
+/// Keeps the kernel's size and pages of the open files up to date.
+///
+/// The server keeps no model of the kernel's size: it measures it, and corrects it with
+/// `KernelDescriptors::load_attributes`, before it replies. The kernel ignores the attributes in
+/// the other replies for an open file. Opens keep the cache, and the last close drops it.
+///
+/// The updates of one file run one at a time. They wait for its READ requests and writebacks, but
+/// only briefly for the kernel's inode lock. Methods run on the executor.
+class PageCache {
+ public:
+  /// Returns whether the system call of a thread may hold the inode lock during its request.
+  using LockInspector = std::function<Task<bool>(pid_t)>;
+  /// Returns whether a thread is blocked in a page fault.
+  using FaultInspector = std::function<Task<bool>(pid_t)>;
+
+  PageCache(Executor& executor, FileSystem& file_system, KernelPages& pages,
+            KernelDescriptors& descriptors, uint64_t memory_bytes,
+            LockInspector may_hold_inode_lock = {}, FaultInspector is_in_page_fault = {});
+
+  MappedPages& get_mapped_pages() { return mapped_pages_; }
+
+  /// Registers `file`, even on failure, and revalidates it. With `is_emptied`, the kernel sets the
+  /// size to 0 after the reply.
+  Task<Status> add_file(KernelFile file, Attributes attributes, bool is_emptied);
+  Task<> remove_file(KernelFile file);
+
+  /// Starts dropping the pages of `file` if `remove_file` has removed its last handle.
+  void drop_closed_file(FileId file);
+
+  bool is_file_open(FileId file) const;
+  bool may_be_mapped(FileId file) const {
+    return mapped_pages_.get_mappable_files().contains(file);
+  }
+
+  /// Returns whether a descriptor that can read `file` is open.
+  bool has_readers(FileId file) const;
+
+  /// Reads whole pages for the kernel. It fills the rest of a short reply with zeros, and returns
+  /// them as data up to its own size. So after a truncate the reply waits until that size is lower.
+  Task<Result<MappedPages::PageData>> read_pages(KernelFile file, uint64_t offset, uint64_t length,
+                                                 pid_t thread = 0);
+
+  enum class Zeroing : uint8_t { kNone, kPossible, kLikely };
+
+  /// Precedes `begin_write`. Returns whether a load of the size has zeroed a part of `bytes`.
+  Zeroing find_zeroing(KernelFile file, uint64_t offset, std::span<const std::byte> bytes);
+
+  /// Prepares for a WRITE request. Store its bytes before destroying the result. With
+  /// `may_be_zeroed` they may differ from `bytes`, and `finish_write` drops their pages.
+  Task<Result<MappedPages::Transfer>> begin_write(KernelFile file, uint64_t offset,
+                                                  std::span<const std::byte> bytes,
+                                                  bool may_be_zeroed = false);
+
+  /// Completes a WRITE request for `range`, whose bytes the store has put at `stored_offset`. It
+  /// may wait for other requests, so release the request's buffer first.
+  Task<Status> finish_write(KernelFile file, FileRange range, uint64_t stored_offset);
+
+  /// Replaces `finish_write` if the store has refused the bytes.
+  Task<> abort_write(KernelFile file, FileRange range);
+
+  /// Brings the kernel's size and pages up to date after a write that has bypassed the kernel.
+  Task<Status> apply_external_write(FileRange range);
+
+  /// Serves a WRITE request for dirty pages. The kernel would hand an error to its next caller,
+  /// even a reader, so a failure is recorded for the file's handles instead.
+  Task<> write_back_pages(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
+
+  /// Stores the bytes that transfers have put into dropped pages of `file`, and makes its mappings
+  /// show them. A failure counts as that of a writeback.
+  Task<> recover_dropped_pages(FileId file);
+
+  /// Returns the error of a writeback since `file` was opened, or since `take_writeback_error`.
+  Status check_writebacks(KernelFile file) const;
+
+  /// As `check_writebacks`, for a call whose result programs check, unlike that of `close`.
+  Task<Status> take_writeback_error(KernelFile file);
+
+  /// Returns whether a direct read up to `end` must revalidate the file, for `sendfile` and
+  /// mappings. It needs no credit of a read.
+  Task<bool> needs_revalidation_after_read(FileId file, uint64_t end);
+
+  /// Writes back and drops the pages that overlap `range`.
+  Task<Status> invalidate_range(FileRange range);
+
+  /// Stores the changes that mappings have made in `range`. Call it before a write that bypasses
+  /// the kernel.
+  Task<Status> write_back_range(FileRange range);
+
+  /// Returns once the stores into mappings of `file` are in the store. See
+  /// `KernelDescriptors::write_back_pages`.
+  Task<Status> write_back_file(FileId file);
+
+  /// As `write_back_file`, for a SETATTR that is no truncate.
+  Task<Status> write_back_locked_file(FileId file);
+
+  /// Makes the next `revalidate_file` treat the open `file` as changed, whatever its version.
+  void mark_outdated(FileId file);
+
+  /// Records that a truncate or `fallocate` on this node is about to wait for page locks.
+  void record_resize(FileId file);
+
+  /// Precedes a reply, such as that of SETATTR, whose `attributes` the kernel cannot ignore.
+  Task<> prepare_forced_reply(Attributes& attributes, bool is_truncate);
+
+  /// Returns whether the kernel's inode must not adopt `attributes` from a reply.
+  bool must_ignore_reply(const Attributes& attributes) const;
+
+  /// Precedes the reply to a LOOKUP. The kernel refuses `link` while its own link count is 0.
+  Task<> repair_link_count(Attributes attributes);
+
+  /// Brings the kernel's size and pages up to date if the file is open and has changed. Unless
+  /// `may_have_inode_lock`, the current process is not waiting for a request of the kernel.
+  Task<Status> revalidate_file(Attributes attributes, bool may_have_inode_lock = true);
+
+  /// As `revalidate_file`, but a sequence of truncates cannot starve it. The next `read` reports a
+  /// failure. No request whose caller holds the inode lock may wait for it.
+  Task<> revalidate_with_inode_lock(Attributes attributes);
+
+  /// Serves `UpdateMount`, and returns `has_readers(file)`.
+  Task<bool> update_mount(FileId file, MountAction action);
+
+  /// Raises other nodes' sizes after a pending truncate or `fallocate` has brought `file` to
+  /// `size`.
+  Task<Status> propagate_resize(FileId file, uint64_t size);
+
+  /// The same after a sync of WRITE requests. The caller of the request holds no page lock.
+  Task<Status> propagate_writes(FileId file);
+
+  /// Starts dropping the pages of all open files, so that their next use sends a request.
+  void drop_all_pages(bool keeps_writable_mappings);
+
+  /// Precedes `write_back_pages`. The writebacks that `drop_all_pages` causes wait for
+  /// `resume_writebacks`, up to the time at which the kernel would have started them itself, or
+  /// until a request or `is_awaited` shows that a call is waiting for them.
+  Task<> delay_writeback(FileId file, std::function<Task<bool>()> is_awaited);
+  void resume_writebacks();
+
+  /// Serves `MountAction::kRevalidate` for each file that `has_readers`.
+  Task<> revalidate_readable_files();
+
+  /// Awaits `operation` for a request whose caller holds the inode lock of `file`. Use it if
+  /// `operation` waits for a revalidation, which needs that lock.
+  Task<Status> lend_inode_lock(FileId file, Task<Status> operation);
+
+ private:
+  /// A reply that the kernel applies when its caller next runs.
+  struct ForcedReply {
+    int64_t ctime_ns = 0;  ///< Identifies it in `KernelAttributes`.
+    TimePoint deadline;
+  };
+
+  struct InodeLockHold {
+    bool is_locked = false;
+    bool is_requested = false;
+    size_t user_count = 0;
+    size_t lender_count = 0;                      ///< Calls of `lend_inode_lock`.
+    size_t borrower_count = 0;                    ///< The loads that rely on them.
+    absl::btree_set<uint64_t> unprotected_sizes;  ///< Of the loads that could not wait for it.
+    Condition changed;
+  };
+
+  struct CachedFile {
+    explicit CachedFile(const Attributes& attributes) : validated(attributes) {}
+
+    Attributes validated;  ///< The kernel has no page older than this state of the inode.
+    absl::InlinedVector<KernelFile, 1> handles;
+    absl::flat_hash_map<FileHandle, int> writeback_errors;
+    size_t read_write_count = 0;
+    size_t read_only_count = 0;
+    size_t write_back_count = 0;             ///< Calls of `write_back_file` in progress.
+    size_t retry_count = 0;                  ///< Revalidations whose load the kernel has ignored.
+    size_t attribute_load_count = 0;         ///< Calls of `lower_kernel_size` in progress.
+    uint64_t padding_offset = kMaxFileSize;  ///< The lowest end of a short READ since an extension.
+    uint64_t loaded_size = 0;                ///< The largest size in a load that may be pending.
+    uint64_t written_end = 0;                ///< No `write` has raised the kernel's size beyond it.
+    std::optional<ForcedReply> forced_reply;
+    std::optional<TimePoint> resize_time;
+    bool has_pages = false;
+    bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
+    bool has_cached_write = false;      ///< In progress; its caller holds the inode lock.
+    bool was_loaded = false;
+    bool has_overdue_reply = false;     ///< The kernel may apply a forced reply at any time.
+    bool has_pinned_last_page = false;  ///< `drop_padding` has timed out before.
+    bool needs_link_count = false;      ///< `repair_link_count` holds the inode lock.
+    bool is_quiescent = false;          ///< `validated` has no writer, and the kernel has its size.
+    bool has_deferred_size_update = false;  ///< `serve_size_update` has returned without one.
+    size_t propagating_resize_count = 0;    ///< Calls of `propagate_resize` in progress.
+    uint64_t write_count = 0;               ///< Of the WRITE requests that were no writebacks.
+    uint64_t propagated_write_count = 0;
+    uint64_t open_serial = 0;      ///< Identifies the last `add_file`.
+    uint64_t outdated_serial = 0;  ///< Identifies the last `mark_outdated`.
+    std::unique_ptr<CreditPool> update_mutex;
+    std::shared_ptr<InodeLockHold> inode_lock;  ///< See `load_size`.
+
+    bool is_older_than(const Attributes& attributes) const;
+    bool needs_update(const Attributes& attributes) const;
+    bool needs_polling() const { return read_only_count > 0 && read_write_count == 0; }
+    bool is_updating() const { return update_mutex && update_mutex->get_acquired_amount() > 0; }
+    Task<Credit> lock_updates();
+  };
+  using FilePointer = std::shared_ptr<CachedFile>;
+
+  FilePointer find_file(FileId file) const;
+  TimePoint& get_forced_reply_deadline(FileId file) {
+    return forced_reply_deadlines_[file.value % forced_reply_deadlines_.size()];
+  }
+  void record_writeback_error(CachedFile& cached, const Error& error);
+  void erase_file(FileId file);
+  Task<> forget_file(FilePointer cached, uint64_t open_serial);
+  Task<> invalidate_written_pages(FileRange range, Duration timeout);
+  std::vector<FileId> list_readable_files() const;
+  Task<> drop_mapped_pages(FileId file);
+  Task<> poll_read_only_files();
+  Task<Status> poll_file(FileId file);
+
+  // In kernel_link_count.cc.
+  bool may_be_hard_linked(FileId file) const;
+  Task<Result<uint32_t>> get_min_loaded_link_count(FileId file);
+  bool needs_load(const KernelAttributes& kernel, const Attributes& attributes) const;
+  Task<Status> load_link_count(FileId file);
+
+  // In page_cache_extensions.cc.
+  Task<> serve_size_update(FilePointer cached);
+  Task<> update_size_beyond(FileId file, uint64_t size);
+
+  // In page_cache_updates.cc.
+  Task<> raise_kernel_size(FileId file, uint64_t size);
+  Task<> extend_before_truncate_reply(FileId file, uint64_t size);
+  Task<Result<KernelAttributes>> load_size(CachedFile& cached,
+                                           KernelDescriptors::AttributesFunction fetch_attributes,
+                                           bool is_for_pending_read);
+  Task<Status> retry_update(FilePointer cached, Attributes attributes);
+  Task<> hold_inode_lock(FileId file, std::shared_ptr<InodeLockHold> hold);
+  Task<> lower_kernel_size(FilePointer cached, uint64_t max_size);
+  Task<Result<bool>> try_update(CachedFile& cached, Attributes attributes);
+  Task<Result<bool>> try_update_size(CachedFile& cached, Attributes attributes);
+  Task<Result<uint64_t>> drop_padding(CachedFile& cached, uint64_t kernel_size);
+  Task<Status> drop_stale_pages(CachedFile& cached, bool is_damaged);
+  Task<Result<KernelAttributes>> get_kernel_attributes(CachedFile& cached);
+
+  Executor& executor_;
+  FileSystem& file_system_;
+  KernelPages& pages_;
+  KernelDescriptors& descriptors_;
+  const LockInspector may_hold_inode_lock_;
+  const FaultInspector is_in_page_fault_;
+  MappedPages mapped_pages_;
+  absl::flat_hash_map<FileId, FilePointer> files_;
+  /// Until these times a forced reply may be pending, by hash. A collision costs only a wait.
+  std::array<TimePoint, 1021> forced_reply_deadlines_ = {};
+  /// The files that a lookup has found with several names, by hash. A collision costs only time.
+  std::bitset<65521> hard_linked_files_;
+  uint64_t serial_ = 0;
+  bool is_polling_ = false;
+  CreditPool closed_file_slots_;
+  Condition retries_finished_;
+  Condition size_update_changed_;
+  TimePoint writeback_resume_time_;
+  Condition writebacks_resumed_;
+};
+
+}  // namespace mayfly

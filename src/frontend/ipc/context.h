@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cluster/membership/membership.h"
+#include "frontend/fuse/operations/kernel_files.h"
+#include "fs/api/file_system.h"
+
+namespace mayfly {
+class FileCache;
+}
+
+namespace mayfly::ipc {
+
+/// The parts of a daemon that serve its clients.
+struct Context {
+  FileSystem& file_system;
+  FileCache& cache;
+  const Membership& membership;
+  KernelFiles& kernel_files;
+  int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
+  bool uses_write_behind = false;  ///< Only a flush or a close then tells the result of a write.
+};
+
+}  // namespace mayfly::ipc

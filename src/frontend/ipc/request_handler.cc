@@ -1,0 +1,29 @@
+#include "frontend/ipc/request_handler.h"
+
+#include "fs/cache/file_cache.h"
+
+namespace mayfly::ipc {
+
+Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer) {
+  const FileHandle handle{request.handle};
+  if (request.length > std::min<uint64_t>(buffer.size(), kMaxIoSize) ||
+      request.offset > kMaxFileSize || !context.kernel_files.has_handle(request.file, handle) ||
+      context.kernel_files.may_be_mapped(request.file)) {
+    co_return Reply{kUseMount};
+  }
+  Result<ReadResult> data =
+      co_await context.file_system.read_file(handle, request.offset, request.length);
+  if (!data) co_return Reply{data.get_error().to_errno()};
+  co_await RunUnlocked(
+      [&] {
+        copy_blocks(std::exchange(data->blocks, {}), request.offset, buffer.first(data->length));
+      },
+      data->length >= kMinBulkBytes);
+  data->credit = {};
+  co_await context.kernel_files.revalidate_after_read(
+      handle, data->length > 0 ? request.offset + data->length : 0);
+  context.cache.export_file(request.file);
+  co_return Reply{.length = data->length};
+}
+
+}  // namespace mayfly::ipc

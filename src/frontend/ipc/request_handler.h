@@ -1,0 +1,12 @@
+#pragma once
+
+#include "client/protocol/protocol.h"
+#include "frontend/ipc/context.h"
+
+namespace mayfly::ipc {
+
+/// Runs on the executor. `request` may hold any values. `buffer` reaches from the request's part to
+/// the end of the client's buffer.
+Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer);
+
+}  // namespace mayfly::ipc

@@ -1,0 +1,102 @@
+#include "frontend/ipc/session.h"
+
+#include <unistd.h>
+
+#include "client/protocol/futex.h"
+
+namespace mayfly::ipc {
+namespace {
+
+/// Returns 0 for a process outside this PID namespace.
+pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
+
+Request copy_request(const Slot& slot) {
+  Request request = slot.request;
+  // Keeps the compiler from reading a field from the slot again after it has been validated.
+  asm volatile("" : : "r"(&request) : "memory");
+  return request;
+}
+
+}  // namespace
+
+Session::Session(Executor& executor, const Context& context, MirrorWriter& mirror,
+                 SessionBudget::Reservation reservation, Mapping region,
+                 std::unique_ptr<PolledDescriptor> socket)
+    : executor_(executor),
+      context_(context),
+      mirror_(mirror),
+      reservation_(std::move(reservation)),
+      region_(std::move(region)),
+      header_(*reinterpret_cast<SessionHeader*>(region_.get_bytes().data())),
+      socket_(std::move(socket)),
+      process_{get_peer_process_id(socket_->get()), ::getsid} {}
+
+void Session::start_serving() {
+  executor_.post([this] { publish_lease(); });
+  receive_doorbell();
+}
+
+void Session::receive_doorbell() {
+  std::array<std::byte, 2 * kSlotCount> doorbells;
+  const ssize_t count = ::recv(socket_->get(), doorbells.data(), doorbells.size(), MSG_DONTWAIT);
+  if (count == 0 || (count < 0 && errno != EAGAIN)) {
+    is_polled_ = false;
+    executor_.post([this] { executor_.spawn(end_session(shared_from_this())); });
+    return;
+  }
+  if (!std::exchange(is_polled_, true)) {
+    header_.is_polled = 1;
+    IoThread::get_current()->poll_until_idle(shared_from_this());
+  }
+  poll_events();
+  socket_->wait_readable([self = shared_from_this()] { self->receive_doorbell(); });
+}
+
+bool Session::poll_events() {
+  if (!is_polled_ || header_.submitted_slots == 0) return false;
+  IoThread::record_request();
+  executor_.post([this, slots = header_.submitted_slots.exchange(0)] { start_requests(slots); });
+  return true;
+}
+
+void Session::end_polling() {
+  header_.is_polled = 0;
+  poll_events();
+  is_polled_ = false;
+}
+
+void Session::start_requests(SlotMask slots) {
+  slots &= ~busy_slots_;
+  busy_slots_ |= slots;
+  for (; slots != 0; slots &= slots - 1) {
+    executor_.spawn(serve_slot(shared_from_this(), std::countr_zero(slots)));
+  }
+}
+
+// A client that finds the lease expired sends a request, so renewals need no notification.
+void Session::publish_lease() {
+  const Membership& membership = context_.membership;
+  mirror_.publish_lease({membership.get_lease_id(), membership.get_lease_expiry()});
+}
+
+Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
+  Slot& slot = header_.slots[index];
+  const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
+  const Reply reply = co_await handle_request(context_, copy_request(slot),
+                                              buffer.subspan(buffer.size() / kSlotCount * index))
+                          .bind_process(process_);
+  publish_lease();
+  busy_slots_ &= ~(SlotMask{1} << index);
+  slot_finished_.notify_all();
+  slot.reply = reply;
+  if (slot.state.exchange(SlotState::kCompleted) == SlotState::kClientSleeping) {
+    executor_.post_unlocked([self = std::move(self), &slot] { wake_futex_waiters(slot.state); });
+  }
+}
+
+Task<> Session::end_session(std::shared_ptr<Session> self) {
+  while (busy_slots_ != 0) co_await slot_finished_.wait();
+  executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
+}
+
+}  // namespace mayfly::ipc

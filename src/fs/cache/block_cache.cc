@@ -1,0 +1,235 @@
+#include "fs/cache/block_cache.h"
+
+#include <sys/mman.h>
+
+#include "base/planted_bug.h"
+#include "fs/io/chunk_reads.h"
+
+namespace mayfly {
+namespace {
+
+/// A fetch that has been idle for this time may be dropped for other readahead.
+constexpr Duration kReadaheadRetention = 200ms;
+/// A fetch whose memory is a loan is dropped when it has been idle for a whole interval.
+constexpr Duration kLoanCheckInterval = 1s;
+/// Releasing this much memory occupies a thread for a few milliseconds.
+constexpr uint64_t kReleaseStepBytes = 16 * kMiB;
+
+uint64_t round_down(uint64_t offset) { return offset - offset % kBlockSize; }
+
+}  // namespace
+
+uint64_t BlockCache::Reader::round_up(uint64_t offset) const {
+  return std::min(round_down(offset + kBlockSize - 1), file.size);
+}
+
+BlockCache::BlockCache(std::span<std::byte> region, uint64_t readahead_bytes)
+    : table_(region), history_(table_.get_capacity()), readahead_pool_(readahead_bytes) {}
+
+bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
+  // Readahead would take a chunk that is not yet imported for a hole.
+  const Attributes& attributes = file.inode.attributes;
+  if (attributes.is_importing && !is_bug_planted("importing_file_cached")) return false;
+  return !attributes.has_writer && client.cache.has_hold(file, Hold::kDelegated);
+}
+
+Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,
+                                               uint64_t end, RequestScope scope) {
+  const Reader reader{client, file.inode.attributes, scope};
+  const uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
+  BlockList blocks;
+  while (begin < end) {
+    if (table_.contains(reader.get_key(begin)))
+      begin = co_await read_from_table(reader, begin, end, blocks);
+    if (begin == end) break;
+    CO_ASSIGN_OR_RETURN(begin, co_await read_from_fetch(reader, begin, end, readahead, blocks));
+  }
+  co_return blocks;
+}
+
+void BlockCache::insert_small_file(const Attributes& file, const BlockList& contents) {
+  if (is_table_suspended_ || file.size > kBlockSize || !are_blocks_within(contents, 0, file.size) ||
+      !verify_blocks(contents))
+    return;
+  table_.insert_block({file.id, file.version, 0}, [&](std::span<std::byte> bytes) {
+    copy_blocks(contents, 0, bytes.first(file.size));
+  });
+}
+
+Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
+                                           BlockList& blocks) {
+  const std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
+  co_await RunUnlocked([&] {
+    while (begin < end) {
+      const auto length = static_cast<uint16_t>(std::min(reader.round_up(begin + 1), end) - begin);
+      Buffer buffer = Buffer::allocate(length);
+      if (table_.copy_bytes(reader.file.id, reader.file.version, begin, buffer.get_bytes()) == 0)
+        return;
+      blocks.push_back({.offset = begin, .length = length, .buffer = std::move(buffer)});
+      begin += length;
+    }
+  });
+  // Small reads put a fetch's last block into the table before they have finished it.
+  if (fetch && fetch->blocks && fetch->range.end <= begin) remove_fetch(*fetch);
+  co_return begin;
+}
+
+Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_t begin,
+                                                   uint64_t end, uint64_t readahead,
+                                                   BlockList& blocks) {
+  const uint64_t first = round_down(begin);
+  std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
+  if (!fetch || fetch->range.begin > begin)
+    fetch = start_fetch(reader, first, reader.round_up(end), std::nullopt);
+  const ReadaheadWindow window = start_readahead(reader, reader.round_up(end), readahead);
+  while (!fetch->blocks && !reader.scope.deadline.has_passed()) {
+    co_await fetch->completed.wait(reader.scope.deadline.get_earliest_time());
+  }
+  for (const std::shared_ptr<Fetch>& later : window) {
+    --later->window_count;
+    link_if_idle(*later, reader.client.node.executor.get_time());
+  }
+  if (!fetch->blocks) co_return Error{ETIMEDOUT};
+  // The fetch may have had the earlier deadline of another read.
+  if (fetch->blocks->get_code() == ETIMEDOUT) co_return Error{kConflict};
+  // Or it may have failed for a block that this read does not need.
+  const bool has_other_blocks =
+      fetch->range.begin < first || fetch->range.end > reader.round_up(end);
+  if (!*fetch->blocks && has_other_blocks && !is_bug_planted("shared_fetch_spreads_error")) {
+    co_return Error{kConflict};
+  }
+  CO_RETURN_IF_ERROR(*fetch->blocks);
+
+  const BlockList& fetched = **fetch->blocks;
+  end = std::min(end, fetch->range.end);
+  if (end == fetch->range.end) remove_fetch(*fetch);
+  append_blocks(blocks, slice_blocks(fetched, begin, end));
+  if (history_.record_block_reads(reader.get_key(first),
+                                  divide_rounding_up(end - first, kBlockSize)) &&
+      !is_table_suspended_) {
+    ++insertion_count_;
+    co_await RunUnlocked([&] {
+      for (uint64_t offset = first; offset < end; offset += kBlockSize) {
+        table_.insert_block(reader.get_key(offset), [&](std::span<std::byte> bytes) {
+          copy_blocks(slice_blocks(fetched, offset, offset + kBlockSize), offset, bytes);
+        });
+      }
+    });
+    --insertion_count_;
+  }
+  co_return end;
+}
+
+Task<uint64_t> BlockCache::suspend_table() {
+  is_table_suspended_ = true;
+  while (insertion_count_ > 0) co_await sleep_for(1ms);
+  std::span<std::byte> memory;
+  co_await RunUnlocked([&] { memory = table_.remove_blocks(); });
+  uint64_t released_bytes = 0;
+  for (uint64_t offset = 0; offset < memory.size(); offset += kReleaseStepBytes) {
+    const uint64_t size = std::min(kReleaseStepBytes, memory.size() - offset);
+    co_await RunUnlocked([&] {
+      if (madvise(&memory[offset], size, MADV_REMOVE) == 0) released_bytes += size;
+    });
+  }
+  co_return released_bytes;
+}
+
+std::shared_ptr<BlockCache::Fetch> BlockCache::find_next_fetch(const Reader& reader,
+                                                               uint64_t offset) const {
+  const auto next = fetches_.upper_bound({reader.file.id, reader.file.version, offset});
+  if (next == fetches_.end()) return nullptr;
+  const Fetch& fetch = *next->second;
+  return fetch.range.file == reader.file.id && fetch.version == reader.file.version ? next->second
+                                                                                    : nullptr;
+}
+
+std::shared_ptr<BlockCache::Fetch> BlockCache::start_fetch(
+    const Reader& reader, uint64_t begin, uint64_t end,
+    std::optional<ReadaheadMemory> readahead_memory) {
+  if (const auto next = find_next_fetch(reader, begin)) end = std::min(end, next->range.begin);
+  end = std::min(end, begin + kMaxIoSize);  // Rounding to blocks lengthens an unaligned read.
+  auto fetch = std::make_shared<Fetch>();
+  fetch->range = {reader.file.id, begin, end};
+  fetch->version = reader.file.version;
+  fetch->readahead_memory = std::move(readahead_memory);
+  fetches_[{reader.file.id, reader.file.version, end}] = fetch;
+  reader.client.node.executor.spawn(run_fetch(reader.client, fetch, reader.scope));
+  return fetch;
+}
+
+Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope) {
+  FileRef file = client.cache.get_file(fetch->range.file);
+  fetch->blocks = co_await read_chunks(client, *file, fetch->range, file->backup_reads, scope);
+  const bool is_unchanged =
+      is_cacheable(client, *file) && file->inode.attributes.version == fetch->version;
+  if (*fetch->blocks && !is_unchanged && !is_bug_planted("trimmed_data_reads_as_hole")) {
+    fetch->blocks = Error{kConflict};
+  }
+  fetch->completed.notify_all();
+  if (!fetch->readahead_memory || !*fetch->blocks) co_return remove_fetch(*fetch);
+  Executor& executor = client.node.executor;
+  link_if_idle(*fetch, executor.get_time());
+  file.reset();
+  while (fetch->readahead_memory && fetch->readahead_memory->is_loan) {
+    const TimePoint start_time = executor.get_time();
+    co_await fetch->removed.wait(start_time + kLoanCheckInterval);
+    if (fetch->is_linked() && fetch->idle_since <= start_time) remove_fetch(*fetch);
+  }
+}
+
+void BlockCache::remove_fetch(Fetch& fetch) {
+  const auto found = fetches_.find({fetch.range.file, fetch.version, fetch.range.end});
+  if (found == fetches_.end() || found->second.get() != &fetch) return;
+  fetch.readahead_memory.reset();
+  fetch.removed.notify_all();
+  fetch.unlink();
+  fetches_.erase(found);
+}
+
+void BlockCache::link_if_idle(Fetch& fetch, TimePoint now) {
+  if (!fetch.blocks || !fetch.readahead_memory || fetch.window_count > 0) return;
+  fetch.idle_since = now;
+  idle_fetches_.push_back(fetch);
+}
+
+BlockCache::ReadaheadWindow BlockCache::start_readahead(const Reader& reader, uint64_t offset,
+                                                        uint64_t length) {
+  ReadaheadWindow window;
+  const uint64_t piece_length = std::clamp(round_down(length / 2), kBlockSize, kMaxIoSize);
+  const uint64_t limit = offset + length;
+  while (offset + piece_length <= limit && offset < reader.file.size) {
+    std::shared_ptr<Fetch> fetch = find_next_fetch(reader, offset);
+    if (!fetch || fetch->range.begin > offset) {
+      if (table_.contains(reader.get_key(offset))) break;
+      // A piece that crossed a multiple of 1 MiB would need two disk reads.
+      const uint64_t end =
+          reader.round_up(offset + std::min(piece_length, kMaxIoSize - offset % kMaxIoSize));
+      auto memory = reserve_readahead_memory(reader.client.node, end - offset);
+      if (!memory) break;
+      fetch = start_fetch(reader, offset, end, std::move(memory));
+    }
+    offset = fetch->range.end;
+    ++fetch->window_count;
+    fetch->unlink();
+    window.push_back(std::move(fetch));
+  }
+  return window;
+}
+
+std::optional<BlockCache::ReadaheadMemory> BlockCache::reserve_readahead_memory(
+    const NodeContext& node, uint64_t length) {
+  while (true) {
+    if (auto credit = readahead_pool_.try_acquire(length)) return {{*std::move(credit)}};
+    if (auto loan = node.store.try_lend_memory(LoanPurpose::kReadahead, length)) {
+      return {{*std::move(loan), /*is_loan=*/true}};
+    }
+    if (idle_fetches_.empty() ||
+        node.executor.get_time() < idle_fetches_.front().idle_since + kReadaheadRetention) {
+      return std::nullopt;
+    }
+    remove_fetch(idle_fetches_.front());
+  }
+}
+
+}  // namespace mayfly

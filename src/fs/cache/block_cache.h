@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fs/api/client.h"
+#include "fs/cache/access_history.h"
+
+namespace mayfly {
+
+/// Reads files that are delegated to this node and have no writer.
+///
+/// Concurrent reads of a range share one fetch, and sequential reads start fetches ahead. A block
+/// enters the table only when it is read a second time, so that data which is read once costs no
+/// copy and does not displace hot files.
+class BlockCache {
+ public:
+  /// `region` holds the `BlockTable`. `readahead_bytes` bounds the data that is fetched ahead,
+  /// apart from what the store lends.
+  BlockCache(std::span<std::byte> region, uint64_t readahead_bytes);
+
+  static bool is_cacheable(const Client& client, const FileState& file);
+
+  /// Reads from offset `begin` to `end` within a cacheable file. Fails with kConflict if the file
+  /// changes meanwhile. Blocks from the table have no checksum.
+  Task<Result<BlockList>> read_range(Client& client, FileState& file, uint64_t begin, uint64_t end,
+                                     RequestScope scope);
+
+  /// Empties the table and keeps it empty. Returns the bytes that the kernel has taken back.
+  Task<uint64_t> suspend_table();
+  void resume_table() { is_table_suspended_ = false; }
+
+  /// Caches a file of at most one block, unless the table is suspended or `contents` are corrupt.
+  void insert_small_file(const Attributes& file, const BlockList& contents);
+
+ private:
+  struct ReadaheadMemory {
+    Credit credit;
+    bool is_loan = false;  ///< Whether it belongs to the store.
+  };
+
+  /// A request for whole blocks. It is linked while it is idle: its result is unread, and it lies
+  /// in no `ReadaheadWindow`.
+  struct Fetch : ListHook {
+    FileRange range;
+    uint64_t version = 0;
+    std::optional<ReadaheadMemory> readahead_memory;
+    std::optional<Result<BlockList>> blocks;
+    uint32_t window_count = 0;
+    TimePoint idle_since;
+    Condition completed;
+    Condition removed;
+  };
+
+  /// The fetches ahead of a read in progress. They must outlast its wait for an earlier, slower
+  /// one.
+  using ReadaheadWindow = std::vector<std::shared_ptr<Fetch>>;
+
+  /// One read, and the version of the file that it began with.
+  struct Reader {
+    Client& client;
+    Attributes file;
+    RequestScope scope;
+
+    BlockKey get_key(uint64_t offset) const { return {file.id, file.version, offset / kBlockSize}; }
+    uint64_t round_up(uint64_t offset) const;
+  };
+
+  std::shared_ptr<Fetch> find_next_fetch(const Reader& reader, uint64_t offset) const;
+  std::shared_ptr<Fetch> start_fetch(const Reader& reader, uint64_t begin, uint64_t end,
+                                     std::optional<ReadaheadMemory> readahead_memory);
+  Task<> run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope);
+  void remove_fetch(Fetch& fetch);
+  ReadaheadWindow start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
+  void link_if_idle(Fetch& fetch, TimePoint now);
+  std::optional<ReadaheadMemory> reserve_readahead_memory(const NodeContext& node, uint64_t length);
+
+  /// These append the blocks from `begin` on, and return the offset that they have reached.
+  Task<uint64_t> read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
+                                 BlockList& blocks);
+  Task<Result<uint64_t>> read_from_fetch(const Reader& reader, uint64_t begin, uint64_t end,
+                                         uint64_t readahead, BlockList& blocks);
+
+  BlockTable table_;
+  bool is_table_suspended_ = false;
+  size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.
+  AccessHistory history_;
+  CreditPool readahead_pool_;
+  /// By file, version and end offset. The fetches of one version do not overlap.
+  absl::btree_map<std::tuple<FileId, uint64_t, uint64_t>, std::shared_ptr<Fetch>> fetches_;
+  IntrusiveList<Fetch> idle_fetches_;
+};
+
+}  // namespace mayfly

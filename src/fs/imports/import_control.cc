@@ -1,0 +1,61 @@
+#include "fs/imports/import_control.h"
+
+#include "fs/imports/import_waits.h"
+#include "metadata/imports/importer.h"
+
+namespace mayfly {
+namespace {
+
+RequestScope make_scope(Client& client, Duration timeout) {
+  return {client.node.membership.get_lease_id(), client.shards.make_deadline(timeout), true};
+}
+
+}  // namespace
+
+void ImportControl::set_source(ImportSource& source) {
+  importer_.source = &source;
+  client_.importer = &importer_;
+}
+
+Task<Result<FileId>> ImportControl::begin_import(BeginImport request, Duration timeout) {
+  const RequestScope scope = make_scope(client_, timeout);
+  if (!request.name.empty()) {
+    const ShardId shard = client_.node.layout.get_entry_shard(request.parent, request.name);
+    CO_RETURN_IF_ERROR(
+        co_await client_.shards.call(get_inode_shard(request.parent),
+                                     AddEntryShard{request.parent, std::vector(1, shard)}, scope));
+    co_return co_await client_.shards.call(shard, request, scope);
+  }
+  // The root's id cannot tell operations to wait, so it is listed before there are any.
+  CO_RETURN_IF_ERROR(co_await client_.shards.call(get_inode_shard(kRootDirectory), request, scope));
+  CO_ASSIGN_OR_RETURN(const AwaitImport::Reply reply,
+                      co_await poll_import(client_, {kRootDirectory}, scope.deadline));
+  if (reply.unstored_source) co_return Error{reply.is_read_only ? EROFS : ENOSPC};
+  if (!reply.has_arrived) co_return Error{kConflict};
+  co_return kRootDirectory;
+}
+
+Task<Result<ImportState>> ImportControl::query_state(Duration timeout) {
+  const auto shards = EntryShards{.is_all = true}.to_list(client_.node.layout.shard_count);
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await client_.shards.call_many(
+                                              shards, [](size_t) { return GetImportState{}; },
+                                              make_scope(client_, timeout)));
+  ImportState state;
+  for (const ShardId shard : shards) {
+    const GetImportState::Reply& reply = replies[shard.value];
+    state.totals.add_totals(reply.totals);
+    state.has_pending_directories |= reply.has_pending_directories;
+    state.has_pending_files |= reply.has_pending_files;
+    if (reply.has_failures) state.shards_with_failures.push_back(shard);
+  }
+  co_return state;
+}
+
+Task<Result<ListImportFailures::Reply>> ImportControl::list_failures(ShardId shard,
+                                                                     ListImportFailures request,
+                                                                     Duration timeout) {
+  if (shard.value >= client_.node.layout.shard_count) co_return Error{EINVAL};
+  co_return co_await client_.shards.call(shard, request, make_scope(client_, timeout));
+}
+
+}  // namespace mayfly

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "metadata/protocol/import_messages.h"
+
+namespace mayfly {
+
+struct Client;
+struct Importer;
+
+/// The state of all imports of a store. The shards are not read at one moment, so only two equal
+/// states in a row without pending work prove that the imports have ended.
+struct ImportState {
+  ImportTotals totals;
+  bool has_pending_directories = false;
+  bool has_pending_files = false;
+  std::vector<ShardId> shards_with_failures;
+
+  friend bool operator==(const ImportState&, const ImportState&) = default;
+};
+
+/// How staging begins and observes imports through one node. Methods run on the executor. Those
+/// with a `timeout` fail with ETIMEDOUT after it, and can be repeated.
+class ImportControl {
+ public:
+  ImportControl(Client& client, Importer& importer) : client_(client), importer_(importer) {}
+
+  /// Every node needs a source before the first import begins. It must outlive the executor's
+  /// tasks.
+  void set_source(ImportSource& source);
+
+  /// Fails with kConflict until applications may use the directory.
+  Task<Result<FileId>> begin_import(BeginImport request, Duration timeout);
+
+  Task<Result<ImportState>> query_state(Duration timeout);
+  Task<Result<ListImportFailures::Reply>> list_failures(ShardId shard, ListImportFailures request,
+                                                        Duration timeout);
+
+ private:
+  Client& client_;
+  Importer& importer_;
+};
+
+}  // namespace mayfly

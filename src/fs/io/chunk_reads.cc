@@ -1,0 +1,98 @@
+#include "fs/io/chunk_reads.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "base/task_group.h"
+#include "replication/stream/backup_reads.h"
+
+namespace mayfly {
+namespace {
+
+Task<Status> read_chunk(Client& client, ShardId shard, FileRange range, RequestScope scope,
+                        BlockList& blocks);
+
+Task<bool> are_blocks_intact(const BlockList& blocks, FileRange range) {
+  bool is_intact = are_blocks_within(blocks, range.begin, range.end);
+  co_await RunUnlocked([&] { is_intact = is_intact && verify_blocks(blocks); });
+  co_return is_intact || is_bug_planted("reader_skips_checksums");
+}
+
+Task<Status> read_halves(Client& client, ShardId shard, FileRange range, RequestScope scope,
+                         BlockList& blocks) {
+  const uint64_t middle = range.begin + (range.end - range.begin) / 2;
+  BlockList rest;
+  CO_RETURN_IF_ERROR(
+      co_await read_chunk(client, shard, {range.file, range.begin, middle}, scope, blocks));
+  CO_RETURN_IF_ERROR(
+      co_await read_chunk(client, shard, {range.file, middle, range.end}, scope, rest));
+  append_blocks(blocks, std::move(rest));
+  co_return {};
+}
+
+Task<Status> read_chunk(Client& client, ShardId shard, FileRange range, RequestScope scope,
+                        BlockList& blocks) {
+  for (const bool repairs : {false, true}) {
+    Result<BlockList> reply = co_await client.shards.call(shard, ReadData{range, repairs}, scope);
+    if (reply.get_code() == EMSGSIZE)
+      co_return co_await read_halves(client, shard, range, scope, blocks);
+    CO_ASSIGN_OR_RETURN(blocks, std::move(reply));
+    if (co_await are_blocks_intact(blocks, range)) co_return {};
+  }
+  co_return make_error(EIO, "checksum mismatch in file {} between offsets {} and {}", range.file,
+                       range.begin, range.end);
+}
+
+/// Returns the request for a backup, if that is nearer or less loaded than the primary.
+std::optional<ReadSettledData> plan_backup_read(const NodeContext& node, const ChunkMap& map,
+                                                const ChunkPiece& piece, BackupReadGrant grant) {
+  const ShardAssignment& assignment = node.get_view().get_assignment(piece.shard);
+  if (assignment.state != ShardState::kProtected || assignment.primary.node == node.get_self()) {
+    return std::nullopt;
+  }
+  ReadSettledData request{piece.shard, grant.epoch, {map.file, piece.begin, piece.end}};
+  if (assignment.backup.node == node.get_self()) return request;
+  // Backups move to the disk first and then refuse, which would double the time of a small read.
+  if (piece.end - piece.begin < kMinBulkBytes) return std::nullopt;
+  // The primaries of a local range are on one node, while its backups are on many.
+  if (!grant.is_hot) return piece.is_in_local_range ? std::optional(request) : std::nullopt;
+  request.may_read_disk = piece.is_in_local_range && piece.begin >= map.layout.chunk_size;
+  const bool is_backup_turn = node.get_self().value % 2 == 1;
+  return request.may_read_disk || is_backup_turn ? std::optional(request) : std::nullopt;
+}
+
+Task<Status> read_piece(Client& client, const ChunkMap& map, ChunkPiece piece,
+                        std::optional<BackupReadGrant> grant, RequestScope scope,
+                        BlockList& blocks) {
+  const NodeContext& node = client.node;
+  if (!client.locality.reads_backups) grant.reset();
+  if (const auto request = grant ? plan_backup_read(node, map, piece, *grant) : std::nullopt) {
+    Result<BlockList> reply = co_await node.endpoint.call(
+        node.get_view().get_assignment(piece.shard).backup.node, *request,
+        {scope.deadline.get_earliest_time(), get_flow(piece.shard, piece.end - piece.begin)});
+    if (reply && co_await are_blocks_intact(*reply, request->range)) {
+      blocks = *std::move(reply);
+      co_return {};
+    }
+  }
+  co_return co_await read_chunk(client, piece.shard, {map.file, piece.begin, piece.end}, scope,
+                                blocks);
+}
+
+}  // namespace
+
+Task<Result<BlockList>> read_chunks(Client& client, const FileState& file, FileRange range,
+                                    std::optional<BackupReadGrant> backup_reads,
+                                    RequestScope scope) {
+  const ChunkMap map{client.node.layout, range.file, file.inode.local_range};
+  const std::vector<ChunkPiece> pieces = map.split_range(range.begin, range.end);
+  std::vector<BlockList> parts(pieces.size());
+  CO_RETURN_IF_ERROR(co_await run_concurrently(pieces.size(), pieces.size(), [&](size_t index) {
+    return read_piece(client, map, pieces[index], backup_reads, scope, parts[index]);
+  }));
+  BlockList blocks;
+  for (BlockList& part : parts) append_blocks(blocks, std::move(part));
+  co_return blocks;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,67 @@
+#include "fs/io/reads.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "fs/cache/block_cache.h"
+#include "fs/io/chunk_reads.h"
+#include "fs/io/damage.h"
+#include "fs/io/following.h"
+
+namespace mayfly {
+namespace {
+
+/// Identifies the present sole survival, if there is one, by the expiry of the last lease.
+std::optional<TimePoint> find_sole_survival(const Client& client) {
+  const Membership& membership = client.node.membership;
+  if (!membership.is_sole_survivor()) return std::nullopt;
+  return membership.get_lease_expiry();
+}
+
+/// `survival` is from before the request for the size.
+Task<Result<BlockList>> read_uncached(Client& client, FileState& file, FileRange range,
+                                      std::optional<TimePoint> survival, RequestScope scope) {
+  const bool was_held = file.hold != Hold::kNone;
+  const uint64_t hold_serial = file.hold_serial;
+  bool may_be_unfilled = may_have_unfilled_range(client, file, range.end);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(BlockList blocks,
+                        co_await read_chunks(client, file, range, std::nullopt, scope));
+    if (count_visible_bytes(blocks) == range.end - range.begin) co_return blocks;
+    // Missing data is a hole only if the file cannot have been truncated or freed meanwhile.
+    const bool is_unchanged =
+        (was_held && hold_serial == file.hold_serial && client.cache.has_hold(file, Hold::kHeld)) ||
+        (survival && survival == find_sole_survival(client)) ||
+        is_bug_planted("trimmed_data_reads_as_hole");
+    if (!is_unchanged) co_return Error{kConflict};
+    if (!std::exchange(may_be_unfilled, false)) co_return blocks;
+    blocks.clear();
+    CO_RETURN_IF_ERROR(co_await wait_for_writes(client, file, scope));
+  }
+}
+
+}  // namespace
+
+Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
+                                   uint64_t length, RequestScope scope) {
+  const std::optional<TimePoint> survival = find_sole_survival(client);
+  if (!client.cache.has_hold(file, Hold::kHeld)) {
+    CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope, SizeSource::kProgress));
+  } else if (offset + length > file.get_attributes().size &&
+             !client.cache.has_hold(file, Hold::kDelegated)) {
+    // Under a hold the size can only grow, so only a read at the end needs the current one.
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kProgress, scope));
+  }
+  CO_RETURN_IF_ERROR(check_damage(file));
+  // Must not suspend after the fetch: the next reply may lack a size that a sole survivor measured.
+  const uint64_t end = std::min(offset + length, file.get_attributes().size);
+  if (offset >= end) co_return ReadResult{};
+  Task<Result<BlockList>> read =
+      BlockCache::is_cacheable(client, file)
+          ? client.blocks.read_range(client, file, offset, end, scope)
+          : read_uncached(client, file, {file.get_id(), offset, end}, survival, scope);
+  CO_ASSIGN_OR_RETURN(BlockList blocks, co_await read);
+  co_return ReadResult{end - offset, std::move(blocks)};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,556 @@
+#include "fs/io/writes.h"
+
+#include "base/planted_bug.h"
+#include "base/task_group.h"
+#include "base/verify.h"
+#include "fs/io/chunk_reads.h"
+#include "fs/io/local_placement.h"
+#include "fs/io/write_payload.h"
+
+namespace mayfly {
+namespace {
+
+/// The release of a handle follows the close of its last descriptor at once. If its node is evicted
+/// within this delay after another close, the file has `WriteInterruption::kUnknown`.
+constexpr Duration kAnnouncementDelay = 200ms;
+
+/// Waits until `is_running`, a field of `activity`, is clear, and sets it while `task` runs.
+template <typename T>
+Task<T> run_exclusively(FileActivity& activity, bool& is_running, Deadline deadline, Task<T> task) {
+  while (is_running) {
+    if (deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await activity.changed.wait(deadline.get_earliest_time());
+  }
+  is_running = true;
+  T result = co_await task;
+  is_running = false;
+  activity.changed.notify_all();
+  co_return result;
+}
+
+/// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
+Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
+  return run_exclusively(activity, activity.is_changing_registration, deadline, std::move(change));
+}
+
+/// Returns the request that must precede a write to `range`, if any.
+std::optional<AddWriter> plan_registration(const Client& client, FileState& file, FileRange range) {
+  const FileActivity& activity = file.get_activity();
+  AddWriter request{file.get_id(), divide_rounding_up(range.end, client.node.layout.chunk_size),
+                    plan_local_range(client, file, range)};
+  const std::optional<LocalRange>& local_range = file.inode.local_range;
+  const bool may_be_in_local_range = request.local_range || activity.is_placement_unknown ||
+                                     (local_range && range.end > local_range->begin);
+  request.needs_polling =
+      range.begin < range.end && (request.chunk_count > 1 || may_be_in_local_range);
+  const bool may_write = activity.is_writer && !activity.is_placement_unknown &&
+                         !request.local_range && request.chunk_count <= file.inode.chunk_limit &&
+                         (activity.is_polled || !request.needs_polling) &&
+                         !activity.syncs.needs_announcement();
+  return may_write ? std::nullopt : std::optional(request);
+}
+
+Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
+  std::optional<AddWriter> request = plan_registration(client, file, range);
+  if (!request) co_return {};
+  request->sync = file.activity->syncs.make_report();
+  if (request->local_range && !file.inode.local_range) ++client.local_range_count;
+  if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
+    file.get_activity().is_placement_unknown = true;
+  }
+  PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+  pending.set_serial(client.shards.get_next_serial());
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      co_await client.shards.call(file.get_shard(), *request, scope));
+  if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) {
+    ++file.get_activity().overtaken_grant_count;
+    co_return Error{kConflict};
+  }
+  file.get_activity().overtaken_grant_count = 0;
+  FileCache::install_inode(pending, file, std::move(grant));
+  file.get_activity().syncs.confirm_report(request->sync);
+  file.get_activity().is_writer = true;
+  file.get_activity().is_polled |= request->needs_polling;
+  file.get_activity().is_placement_unknown = false;
+  co_return {};
+}
+
+/// A sole survivor accepts no report, and counts its own files as synced and closed.
+bool must_report_sync(const Client& client, const FileState& file) {
+  const SyncTracker& syncs = file.activity->syncs;
+  return (syncs.has_unreported_sync() || syncs.closes.has_unreported_change()) &&
+         !client.node.membership.is_sole_survivor() &&
+         !is_bug_planted("announced_sync_not_reported");
+}
+
+/// Announces the handles that are still open after the close `serial`.
+Task<> send_announcement(Client& client, FileId id, uint64_t serial) {
+  const FileRef file = client.cache.get_file(id);
+  FileActivity* activity = file->activity.get();
+  if (activity == nullptr || activity->writable_handle_count == 0 ||
+      !file->inode.attributes.is_linked) {
+    co_return;
+  }
+  SyncTracker& syncs = activity->syncs;
+  if (!syncs.closes.is_last_close(serial) ||
+      !syncs.closes.announce_open_handles(++client.modification_count)) {
+    co_return;
+  }
+  const PublishWrites request{.file = id, .sync = syncs.make_report()};
+  auto reply = co_await client.shards.call(file->get_shard(), request,
+                                           {client.node.membership.get_lease_id()});
+  if (reply) file->update_inode(std::move(reply->state));
+}
+
+Task<> serve_announcements(Client& client) {
+  Executor& executor = client.node.executor;
+  IntrusiveList<PendingAnnouncement>& entries = client.announcements.entries;
+  while (!entries.empty()) {
+    PendingAnnouncement& entry = entries.front();
+    if (const Duration delay = entry.due_time - executor.get_time(); delay > 0s) {
+      co_await sleep_for(delay);
+      continue;
+    }
+    entry.unlink();
+    executor.spawn(send_announcement(client, entry.file, entry.serial));
+  }
+  client.announcements.has_task = false;
+}
+
+/// Replaces the file's pending announcement, which the close `serial` has made obsolete.
+void schedule_announcement(Client& client, FileState& file, uint64_t serial) {
+  PendingAnnouncement& entry = file.get_activity().syncs.close_announcement;
+  entry.unlink();
+  entry = {{}, file.get_id(), serial, client.node.executor.get_time() + kAnnouncementDelay};
+  client.announcements.entries.push_back(entry);
+  if (!std::exchange(client.announcements.has_task, true)) {
+    client.node.executor.spawn(serve_announcements(client));
+  }
+}
+
+enum class PublishMode : uint8_t { kImmediate, kFlush, kClose };
+
+Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
+  FileActivity& activity = file.get_activity();
+  PublishWrites request{.file = file.get_id(),
+                        .progress = activity.unpublished,
+                        .sync = activity.syncs.make_report()};
+  if (mode == PublishMode::kClose && activity.writable_handle_count == 0) {
+    // The registration may also be that of the file's creator, whose handle does not exist yet.
+    if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
+      co_return Error{kConflict};
+    }
+    if (activity.has_pending_marks()) co_return Error{kConflict};
+    request.removes_writer = true;
+    activity.suspend_writing();
+    client.cache.take_back(file.get_id(), file.get_shard(), false);
+    request.released = client.cache.release_file(&file, file.get_shard());
+  } else if (mode == PublishMode::kImmediate) {
+    if (!request.progress) co_return {};
+  } else {
+    if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld) &&
+        !must_report_sync(client, file)) {
+      if (activity.unpublished) activity.unpublished->is_deferred = true;
+      co_return {};
+    }
+    if ((!request.progress || request.progress->is_deferred) && !must_report_sync(client, file))
+      co_return {};
+    request.requests_deferral = activity.is_writer && activity.writable_handle_count > 1;
+  }
+  const uint64_t deferral_serial = activity.deferral_serial;
+  const uint64_t change_count = activity.change_count;
+  CO_ASSIGN_OR_RETURN(PublishWrites::Reply reply,
+                      co_await client.shards.call(file.get_shard(), request, scope));
+  file.update_inode(std::move(reply.state));
+  activity.syncs.confirm_report(request.sync);
+  if (!reply.may_be_open_elsewhere) activity.record_propagation(change_count);
+  if (reply.may_defer &&
+      (deferral_serial == activity.deferral_serial || is_bug_planted("overtaken_deferral_used"))) {
+    activity.may_defer_flushes = true;
+  }
+  if (activity.unpublished == request.progress) activity.unpublished.reset();
+  co_return {};
+}
+
+Task<Status> share_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
+  if (!must_publish_sync(client, file)) co_return {};
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<PublishWrites>(file.get_id(), encode(mode).bytes), scope.deadline,
+      [&] { return send_publish(client, file, mode, scope); });
+}
+
+void record_unpublished_write(Client& client, FileActivity& activity, WriteProgress progress) {
+  progress.serial = ++client.modification_count;
+  if (const std::optional<WriteProgress>& earlier = activity.unpublished) {
+    if (earlier->generation > progress.generation) return;
+    if (earlier->generation == progress.generation)
+      progress.end = std::max(progress.end, earlier->end);
+  }
+  activity.unpublished = progress;
+}
+
+/// Gives a change in several steps a later time than `progress`, which other nodes may have seen
+/// together with the data of only some steps.
+void record_last_step(Client& client, FileState& file, WriteProgress progress) {
+  progress.mtime_ns = std::max(progress.mtime_ns + 1, client.node.executor.get_wall_time_ns());
+  record_unpublished_write(client, file.get_activity(), progress);
+}
+
+/// Keeps a file in use, so that it is not freed before a timed-out write arrives at `shard`.
+/// Nothing would erase that write's data.
+Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
+  FileActivity& activity = file->get_activity();
+  ++activity.timed_out_write_count;
+  std::ignore =
+      co_await track_write(client, *file, client.shards.wait_for_cancellations(shard, {}));
+  --activity.timed_out_write_count;
+  activity.changed.notify_all();
+}
+
+/// Without `bytes`, `piece` becomes a hole.
+Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
+                         std::span<const std::byte> bytes, const ByteMask* mask, RequestScope scope,
+                         bool may_use_reserve = false) {
+  MAYFLY_CHECK(file.activity->mutation_count > 0);  // A truncate must wait for this write.
+  const uint64_t offset = piece.begin;
+  const ShardId shard = piece.shard;
+  progress.end = piece.end;
+  WriteData request{{{file.get_id(), offset, progress.end}}};
+  request.may_use_reserve = may_use_reserve;
+  if (offset < client.node.layout.chunk_size && !piece.is_in_local_range)
+    request.progress = progress;
+  if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
+    co_await RunUnlocked([&] { request.mask = mask->slice_range(offset, progress.end); },
+                         bytes.size() >= kMinBulkBytes);
+  }
+  WritePayload payload(client.memory, request.update.blocks, offset, bytes);
+  scope.payload = &payload;
+  Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
+  if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_write_forgotten")) {
+    client.node.executor.spawn(
+        hold_until_cancelled(client, client.cache.get_file(file.get_id()), shard));
+  }
+  if (!reply) {
+    // The write may have changed the inode, or left data beyond the published size, all the same.
+    file.hold = std::min(file.hold, Hold::kHeld);
+    co_return reply.get_error();
+  }
+  if (!*reply || file.get_activity().unpublished)
+    record_unpublished_write(client, file.get_activity(), progress);
+  if (*reply) file.update_inode(**std::move(reply));
+  co_return {};
+}
+
+/// The caller has registered the node, and holds a `MutationGuard`.
+Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, uint64_t offset,
+                          std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                          RequestScope scope) {
+  const WriteProgress progress{.generation = generation,
+                               .mtime_ns = client.node.executor.get_wall_time_ns()};
+  const std::vector<ChunkPiece> pieces =
+      ChunkMap{client.node.layout, file.get_id(), file.inode.local_range}.split_range(
+          offset, offset + bytes.size());
+  const size_t concurrency = is_ordered ? 1 : pieces.size();
+  const Status status = co_await run_concurrently(pieces.size(), concurrency, [&](size_t index) {
+    const ChunkPiece& piece = pieces[index];
+    return write_chunk(client, file, progress, piece,
+                       bytes.subspan(piece.begin - offset, piece.end - piece.begin), mask, scope);
+  });
+  if (pieces.size() > 1 && file.activity->unpublished) record_last_step(client, file, progress);
+  co_return status;
+}
+
+/// Registers this node as a writer of `range`, and fixes the placement of the chunks up to its end.
+Task<Status> prepare_write(Client& client, FileState& file, FileRange range, RequestScope scope) {
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope));
+  // A truncate, a delete or a rebuild of the size would miss the data.
+  CO_RETURN_IF_ERROR(MAYFLY_VERIFY(file.activity->is_writer &&
+                                   divide_rounding_up(range.end, client.node.layout.chunk_size) <=
+                                       file.inode.chunk_limit));
+  file.activity->written_end = std::max(file.activity->written_end, range.end);
+  co_return {};
+}
+
+/// The caller has registered the node, and holds a `MutationGuard`.
+Task<Status> send_extension(Client& client, FileState& file, WriteProgress progress,
+                            RequestScope scope) {
+  Result<InodeState> state =
+      co_await client.shards.call(file.get_shard(), ExtendFile{file.get_id(), progress}, scope);
+  if (!state) {
+    file.hold = std::min(file.hold, Hold::kHeld);  // The inode may have changed all the same.
+    co_return state.get_error();
+  }
+  if (file.activity->unpublished) record_unpublished_write(client, *file.activity, progress);
+  file.update_inode(*std::move(state));
+  co_return {};
+}
+
+/// As above. `range` lies within the published size, so no rebuild of the size needs its data.
+Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, WriteProgress progress,
+                          RequestScope scope) {
+  constexpr size_t kConcurrency = 32;
+  constexpr uint64_t kChunksPerBatch = 1024;
+  const ChunkMap map{client.node.layout, range.file, file.inode.local_range};
+  const uint64_t chunk_size = map.layout.chunk_size;
+  while (range.begin < range.end && range.begin / chunk_size < file.inode.chunk_limit) {
+    const uint64_t batch_end =
+        std::min(range.end, (range.begin / chunk_size + kChunksPerBatch) * chunk_size);
+    const std::vector<ChunkPiece> pieces = map.split_range(range.begin, batch_end);
+    CO_RETURN_IF_ERROR(co_await run_concurrently(pieces.size(), kConcurrency, [&](size_t index) {
+      return write_chunk(client, file, progress, pieces[index], {}, nullptr, scope);
+    }));
+    range.begin = batch_end;
+  }
+  co_return {};
+}
+
+/// The contents of the range of an append that an eviction has interrupted.
+enum class RangeContents : uint8_t {
+  kEmpty,
+  kResumable,
+  /// Another change has extended the file over a missing part, which readers may have seen as
+  /// zeros.
+  kExposedHole,
+};
+
+/// The caller has registered the node again, which has ended the writes of its earlier lease id.
+Task<Result<RangeContents>> inspect_interrupted_range(Client& client, FileState& file,
+                                                      FileRange range, RequestScope scope) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await get_measured_attributes(client, file, scope));
+  CO_ASSIGN_OR_RETURN(const BlockList blocks,
+                      co_await read_chunks(client, file, range, std::nullopt, scope));
+  const uint64_t stored_end = range.begin + count_visible_bytes(blocks);
+  if (stored_end == range.begin) co_return RangeContents::kEmpty;
+  co_return stored_end < std::min(range.end, attributes.size) ? RangeContents::kExposedHole
+                                                              : RangeContents::kResumable;
+}
+
+/// Stores `bytes` in the range of `reservation`. An earlier attempt may have stored them if
+/// `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`.
+///
+/// A full store must refuse an append before its first piece. So the later pieces are admitted in
+/// advance, and use the reserve if other writes have taken their space since.
+Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservation& reservation,
+                                 std::span<const std::byte> bytes, bool is_resumed,
+                                 RequestScope scope) {
+  const uint64_t offset = reservation.range.offset;
+  const WriteProgress progress{.generation = reservation.generation,
+                               .mtime_ns = client.node.executor.get_wall_time_ns()};
+  const ChunkMap map{client.node.layout, file.get_id(), file.inode.local_range};
+  const std::vector<ChunkPiece> pieces = map.split_range(offset, offset + bytes.size());
+  for (size_t index = 1; index < pieces.size() && !is_resumed; ++index) {
+    // The earlier pieces may be stored on the same nodes.
+    const CheckWriteSpace request{pieces[index].end - offset};
+    const Status status = co_await client.shards.call(pieces[index].shard, request, scope);
+    if (status.get_code() == ENOSPC) reservation.stored_prefix = {offset, offset};
+    CO_RETURN_IF_ERROR(status);
+  }
+  // One piece at a time, so that no stored piece follows a missing one.
+  for (const ChunkPiece& piece : pieces) {
+    const Status status = co_await write_chunk(
+        client, file, progress, piece, bytes.subspan(piece.begin - offset, piece.end - piece.begin),
+        nullptr, scope, /*may_use_reserve=*/is_resumed || piece.begin > offset);
+    if (status.get_code() == ENOSPC && !is_resumed)
+      reservation.stored_prefix = {offset, piece.begin};
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void record_modification(Client& client, FileState& file) {
+  file.get_activity().syncs.record_modification(++client.modification_count);
+}
+
+void record_handle_close(Client& client, FileState& file, HandleState& state, CloseState next) {
+  if (state.close_state == CloseState::kReleased) return;
+  CloseTracker& closes = file.get_activity().syncs.closes;
+  const uint64_t serial = ++client.modification_count;
+  closes.record_close(state, next, serial);
+  if (closes.has_handles()) schedule_announcement(client, file, serial);
+}
+
+bool must_publish_sync(const Client& client, const FileState& file) {
+  return file.activity && (file.activity->unpublished || must_report_sync(client, file));
+}
+
+Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
+  if (!plan_registration(client, file, range)) co_return {};
+  // An earlier change cannot complete while this node is alone.
+  if (file.get_activity().is_changing_registration && client.node.membership.is_sole_survivor()) {
+    co_return Error{scope.is_refusable && client.shards.is_store_read_only() ? EROFS : kConflict};
+  }
+  co_return co_await change_registration(file.get_activity(), scope.deadline,
+                                         send_add_writer(client, file, range, scope));
+}
+
+Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope) {
+  const auto register_if_open = [&]() -> Task<Status> {
+    // The release of the last handle ends the registration only if it follows this request.
+    if (file.activity->writable_handle_count == 0 || !file.inode.attributes.is_linked) co_return {};
+    co_return co_await send_add_writer(client, file, {}, scope);
+  };
+  if (!file.activity || file.activity->writable_handle_count == 0) co_return {};
+  co_return co_await change_registration(*file.activity, scope.deadline, register_if_open());
+}
+
+Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
+                        std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                        RequestScope scope) {
+  if (bytes.empty()) co_return {};
+  if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
+  const FileRange range{file.get_id(), offset, offset + bytes.size()};
+  CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
+  FileActivity& activity = *file.activity;
+  const auto needs_ordering = [&] {
+    return is_ordered && range.end > file.get_attributes().size &&
+           !is_bug_planted("extending_writes_unordered");
+  };
+  while (needs_ordering() && std::ranges::count(activity.ordered_write_ends, offset) > 0) {
+    if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await activity.changed.wait(scope.deadline.get_earliest_time());
+    CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
+  }
+  const MutationGuard guard(file);
+  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask,
+                                  needs_ordering(), scope);
+}
+
+OrderedWrite::OrderedWrite(FileState& file, uint64_t end)
+    : activity_(file.get_activity()), end_(end) {
+  activity_.ordered_write_ends.push_back(end);
+}
+
+OrderedWrite::~OrderedWrite() {
+  activity_.ordered_write_ends.erase(std::ranges::find(activity_.ordered_write_ends, end_));
+  activity_.changed.notify_all();
+}
+
+Task<Result<uint64_t>> run_append(FileState& file, Deadline deadline,
+                                  Task<Result<uint64_t>> append) {
+  FileActivity& activity = file.get_activity();
+  return run_exclusively(activity, activity.is_appending, deadline, std::move(append));
+}
+
+Task<Result<uint64_t>> append_data(Client& client, FileState& file,
+                                   std::span<const std::byte> bytes,
+                                   std::optional<AppendReservation>& reservation,
+                                   RequestScope scope) {
+  FileActivity& activity = file.get_activity();
+  activity.written_end = kMaxFileSize;  // The offset is not known yet.
+  // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
+  const FileRange registered_range{file.get_id(), 1, 1};
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, registered_range, scope));
+  RangeContents contents = RangeContents::kResumable;
+  if (reservation && reservation->generation == file.inode.generation &&
+      !is_bug_planted("append_fills_exposed_hole")) {
+    const uint64_t offset = reservation->range.offset;
+    CO_ASSIGN_OR_RETURN(contents,
+                        co_await inspect_interrupted_range(
+                            client, file, {file.get_id(), offset, offset + bytes.size()}, scope));
+    CO_RETURN_IF_ERROR(co_await register_writer(client, file, registered_range, scope));
+  }
+  const MutationGuard guard(file);
+  const uint64_t generation = file.inode.generation;
+  ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
+  if (reservation && reservation->generation == generation) {
+    if (contents == RangeContents::kEmpty) reservation.reset();
+    if (reservation) request.interrupted = reservation->range;
+  } else if (reservation && file.inode.emptied_generation <= reservation->generation) {
+    // Starting again would repeat whatever the truncate has left of the earlier attempt.
+    co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
+                         file.get_id());
+  }
+  activity.append_serial = client.shards.get_next_serial();
+  const auto reserve_and_fill = [&]() -> Task<Result<uint64_t>> {
+    CO_ASSIGN_OR_RETURN(const AppendRange range,
+                        co_await client.shards.call(file.get_shard(), request, scope));
+    reservation = {range, generation};
+    const bool is_resumed = request.interrupted && request.interrupted->id == range.id;
+    if (is_resumed && contents == RangeContents::kExposedHole) {
+      co_return make_error(EIO, "file {} was extended over a part of an interrupted append",
+                           file.get_id());
+    }
+    CO_RETURN_IF_ERROR(
+        co_await fill_appended_range(client, file, *reservation, bytes, is_resumed, scope));
+    co_return range.offset;
+  };
+  const Result<uint64_t> offset = co_await reserve_and_fill();
+  activity.append_serial = 0;
+  activity.changed.notify_all();
+  co_return offset;
+}
+
+Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestScope scope) {
+  // Readers cache the placement of all bytes within the size, so it is fixed as by a write.
+  CO_RETURN_IF_ERROR(co_await prepare_write(client, file, {file.get_id(), end - 1, end}, scope));
+  const MutationGuard guard(file);
+  co_return co_await send_extension(
+      client, file, {file.inode.generation, end, client.node.executor.get_wall_time_ns()}, scope);
+}
+
+Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool extends_file,
+                        RequestScope scope) {
+  // The query precedes the registration, which a truncate could otherwise end each time.
+  if (!extends_file) CO_RETURN_IF_ERROR(co_await get_measured_attributes(client, file, scope));
+  const uint64_t first_offset = extends_file ? range.end - 1 : 0;
+  CO_RETURN_IF_ERROR(
+      co_await prepare_write(client, file, {range.file, first_offset, first_offset + 1}, scope));
+  const MutationGuard guard(file);
+  const WriteProgress progress{
+      file.inode.generation,
+      extends_file ? range.end : std::min(range.end, file.get_attributes().size),
+      client.node.executor.get_wall_time_ns()};
+  if (!is_bug_planted("size_not_published_before_erase")) {
+    CO_RETURN_IF_ERROR(co_await send_extension(client, file, progress, scope));
+  }
+  range.end = progress.end;
+  const Status status = co_await erase_chunks(client, file, range, progress, scope);
+  record_last_step(client, file, progress);
+  co_return status;
+}
+
+Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {
+  return share_publish(client, file, PublishMode::kImmediate, scope);
+}
+
+Task<Status> flush_writes(Client& client, FileState& file, RequestScope scope) {
+  return share_publish(client, file, PublishMode::kFlush, scope);
+}
+
+Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope) {
+  return change_registration(file.get_activity(), scope.deadline,
+                             send_publish(client, file, PublishMode::kClose, scope));
+}
+
+Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {
+  const auto send_request = [&]() -> Task<Status> {
+    if (has_shared_registration(client, file) && file.inode.chunk_limit == 0 &&
+        !file.is_damaged() && !file.inode.attributes.has_dead_writer()) {
+      record_unpublished_write(client, file.get_activity(),
+                               {.generation = file.inode.generation,
+                                .mtime_ns = client.node.executor.get_wall_time_ns()});
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await change_attributes(client, file, {.size = 0}, scope));
+    co_return {};
+  };
+  if (is_bug_planted("truncates_not_coalesced")) co_return co_await send_request();
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<SetAttributes>(file.get_id()), scope.deadline, send_request);
+}
+
+Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
+                                           const AttributeChange& change, RequestScope scope) {
+  // A later flush would replace the new mtime with that of the earlier writes.
+  if (change.mtime_ns) CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
+  CO_ASSIGN_OR_RETURN(
+      InodeState state,
+      co_await client.shards.call(file.get_shard(), SetAttributes{file.get_id(), change}, scope));
+  file.update_inode(std::move(state));
+  co_return file.get_attributes();
+}
+
+}  // namespace mayfly

@@ -1,0 +1,100 @@
+#pragma once
+
+// Writing file data, and this node's registration as a file's writer.
+
+#include "fs/api/client.h"
+#include "metadata/protocol/growth_messages.h"
+
+namespace mayfly {
+
+/// The range that the inode's primary has assigned to an append. It is kept across attempts.
+struct AppendReservation {
+  AppendRange range;
+  uint64_t generation = 0;
+  std::optional<ByteRange> stored_prefix;  ///< See `FileSystem::append_file`.
+};
+
+/// Records a create, or the begin or end of a write or truncate, as unsynced.
+void record_modification(Client& client, FileState& file);
+
+/// Records the close of a descriptor or the release of the handle with `state`. Handles that remain
+/// open for long afterwards are announced.
+void record_handle_close(Client& client, FileState& file, HandleState& state, CloseState next);
+
+/// Awaits `write`, which counts as unsynced until a sync that begins after it has ended.
+template <typename T>
+Task<T> track_write(Client& client, FileState& file, Task<T> write) {
+  record_modification(client, file);
+  const uint64_t serial = client.modification_count;
+  file.activity->syncs.begin_write(serial);
+  T result = co_await write;
+  file.activity->syncs.end_write(serial);
+  file.activity->changed.notify_all();
+  record_modification(client, file);
+  co_return result;
+}
+
+/// Returns whether the close or fsync that has just been recorded must wait for a message.
+bool must_publish_sync(const Client& client, const FileState& file);
+
+/// Registers this node as a writer of `range`, which may be empty, unless it is one already.
+Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope);
+
+/// Registers this node again if it has a writable handle of a file with a name. During its
+/// eviction, another node may have cleared the mark that stood for that handle.
+Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope);
+
+/// A null `mask` selects all of `bytes`. If they extend the file and `is_ordered`, they are stored
+/// after the `OrderedWrite` that ends at `offset`, and in ascending order, so a fault leaves no
+/// hole.
+Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
+                        std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                        RequestScope scope);
+
+/// Makes an extending write that begins at `end` wait until this object is destroyed.
+class OrderedWrite {
+ public:
+  OrderedWrite(FileState& file, uint64_t end);
+  OrderedWrite(const OrderedWrite&) = delete;
+  OrderedWrite& operator=(const OrderedWrite&) = delete;
+  ~OrderedWrite();
+
+ private:
+  FileActivity& activity_;
+  const uint64_t end_;
+};
+
+/// Awaits `append`, which makes all attempts of one append, once this node has no other in flight.
+Task<Result<uint64_t>> run_append(FileState& file, Deadline deadline,
+                                  Task<Result<uint64_t>> append);
+
+/// Makes one attempt within `run_append`.
+Task<Result<uint64_t>> append_data(Client& client, FileState& file,
+                                   std::span<const std::byte> bytes,
+                                   std::optional<AppendReservation>& reservation,
+                                   RequestScope scope);
+
+/// Raises the size to at least `end`.
+Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestScope scope);
+
+/// Makes `range` a hole. With `extends_file` the size grows to its end, as for a write of zeros.
+Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool extends_file,
+                        RequestScope scope);
+
+/// Publishes the size and mtime of the completed writes.
+Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope);
+
+/// As above, but the primary of a shared file may have agreed to collect them when it needs them.
+Task<Status> flush_writes(Client& client, FileState& file, RequestScope scope);
+
+/// As above, and ends the registration unless a writable handle is open.
+Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope);
+
+Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
+                                           const AttributeChange& change, RequestScope scope);
+
+/// Implements O_TRUNC. The concurrent calls of a node share their requests, and a writer of a
+/// shared file that is still empty after a truncate needs none.
+Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope);
+
+}  // namespace mayfly

@@ -1,0 +1,239 @@
+#include "fs/namespace/names.h"
+
+#include "base/planted_bug.h"
+#include "fs/cache/block_cache.h"
+#include "fs/cache/path_lease.h"
+#include "fs/io/following.h"
+#include "fs/namespace/directory_changes.h"
+#include "metadata/files/whole_files.h"
+#include "metadata/namespace/links.h"
+
+namespace mayfly {
+namespace {
+
+constexpr int kMaxPathLeaseAttempts = 8;
+
+/// Sends `request`, which adds its entry `name` in `shard`, and finishes the change.
+template <typename Request>
+Task<Status> send_entry_creation(Client& client, ShardId shard, const Request& request,
+                                 RequestScope scope) {
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
+  const Status status = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
+  co_return status;
+}
+
+/// A transaction's entry is inaccessible until the deciding `shard` returns, which may never
+/// happen.
+Status check_deciding_shard(const Client& client, ShardId shard) {
+  if (client.node.get_view().get_assignment(shard).state != ShardState::kWaiting) return {};
+  return make_error(kConflict, "shard {}, which must decide the change, is unavailable", shard);
+}
+
+/// Records that the request of `pending` has made this node the first writer of `file`.
+void record_creation(const PendingGrant& pending, FileState& file) {
+  file.get_activity().was_created_here = true;
+  if (pending.is_valid_for(file.get_id())) file.get_activity().is_writer = true;
+}
+
+struct FoundFile {
+  FileRef file;
+  bool has_current_inode = false;
+};
+
+Task<Status> send_look_up(Client& client, const EntryName& name, bool requests_contents,
+                          RequestScope scope, FoundFile& found) {
+  found.file = client.cache.find_name(name);
+  if (found.file) co_return {};
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const PendingGrant pending(client.cache, shard, scope.lease);
+  CO_ASSIGN_OR_RETURN(EntryGrant grant,
+                      co_await client.shards.call(shard, LookUp{name, requests_contents}, scope));
+  if (grant.inode && grant.contents)
+    client.blocks.insert_small_file(grant.inode->state.attributes, *grant.contents);
+  found = {client.cache.get_file(grant.file), grant.inode.has_value()};
+  if (grant.is_delegated) client.cache.install_name(pending, *found.file, name);
+  if (grant.inode) FileCache::install_inode(pending, *found.file, *std::move(grant.inode));
+  co_return {};
+}
+
+Task<Status> send_create(Client& client, const CreateEntry& request, RequestScope scope,
+                         FileRef& file) {
+  if (client.cache.find_name(request.name)) co_return Error{EEXIST};
+  const ShardId shard = get_entry_shard(client.node.layout, request.name);
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
+  const bool is_regular = request.type == FileType::kRegular;
+  const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
+  Result<InodeGrant> grant = co_await client.shards.call(shard, request, scope);
+  const Status status = grant ? Status() : grant.get_error();
+  if (grant) {
+    file = client.cache.get_file(grant->state.attributes.id);
+    if (grant->hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
+    FileCache::install_inode(pending, *file, *std::move(grant));
+    if (is_regular) record_creation(pending, *file);
+    if (scope.lease != client.node.membership.get_lease_id())
+      client.users.restore_registration(*file);
+  }
+  co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
+  co_return status;
+}
+
+/// Begins `change`, which creates `name`, and moves the path of `condition` to `path_lease`.
+Task<Status> begin_creation(Client& client, const EntryName& name, EntryCondition& condition,
+                            std::optional<PathLease>& path_lease,
+                            std::optional<DirectoryChange>& change, RequestScope scope) {
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const std::vector<std::string> names = std::exchange(condition.directory_path, {});
+  // A primary whose table of holders is full delegates nothing.
+  for (int attempt = 0; attempt < kMaxPathLeaseAttempts; ++attempt) {
+    change.reset();
+    CO_RETURN_IF_ERROR(
+        co_await path_lease.emplace(client).resolve_path(names, name.directory, scope));
+    CO_RETURN_IF_ERROR(co_await change.emplace(client, name.directory).begin_create(shard, scope));
+    if (path_lease->try_begin_lease()) break;
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
+                                   RequestScope scope) {
+  const bool requests_contents = purpose == LookUpPurpose::kReading;
+  FoundFile found{client.cache.find_name(name)};
+  while (!found.file) {
+    CO_RETURN_IF_ERROR(check_name(name.name));
+    CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
+        RequestCoalescer::make_key<LookUp>(name.directory, name.name), scope.deadline,
+        [&] { return send_look_up(client, name, requests_contents, scope, found); }));
+    if (!found.file) found.file = client.cache.find_name(name);
+  }
+  FileRef file = std::move(found.file);
+  const bool may_lack_writes = purpose != LookUpPurpose::kOpening &&
+                               file->inode.attributes.has_writer && is_following(*file);
+  if (found.has_current_inode && !may_lack_writes) co_return file;
+  const auto get_attributes =
+      purpose == LookUpPurpose::kOpening ? get_opening_attributes : get_current_attributes;
+  const Result<Attributes> attributes = co_await get_attributes(client, *file, scope);
+  // A freed inode means that the entry has changed since it was read.
+  if (attributes.get_code() == ESTALE && !is_bug_planted("lookup_not_repeated")) {
+    co_return Error{kConflict};
+  }
+  CO_RETURN_IF_ERROR(attributes);
+  co_return file;
+}
+
+Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(request.name.name));
+  FileRef file;
+  CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<CreateEntry>(request.name.directory, request.name.name),
+      scope.deadline, [&] { return send_create(client, request, scope, file); }));
+  if (!file) co_return Error{EEXIST};  // Another caller's request has created it.
+  co_return file;
+}
+
+Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name, uint32_t mode,
+                                           RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(name.name));
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const PendingGrant pending(client.cache, shard, scope.lease, true);
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      co_await client.shards.call(shard, CreateUnnamedFile{mode}, scope));
+  FileRef file = client.cache.get_file(grant.state.attributes.id);
+  FileCache::install_inode(pending, *file, std::move(grant));
+  record_creation(pending, *file);
+  co_return file;
+}
+
+Task<Status> link_inode(Client& client, LinkFile request, PathLeaseFlag was_path_leased,
+                        RequestScope scope) {
+  const FileRef file = client.cache.get_file(request.file);
+  const ShardId shard = file->get_shard();
+  if (shard != get_entry_shard(client.node.layout, request.name)) co_return Error{EXDEV};
+  std::optional<PathLease> path_lease;
+  std::optional<DirectoryChange> change;
+  CO_RETURN_IF_ERROR(
+      co_await begin_creation(client, request.name, request.condition, path_lease, change, scope));
+  FileActivity& activity = file->get_activity();
+  activity.suspend_writing();
+  request.progress = activity.unpublished;
+  client.cache.take_back(request.file, shard, false);
+  request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
+  CO_RETURN_IF_ERROR(co_await client.shards.call(shard, request, scope));
+  if (was_path_leased) *was_path_leased = path_lease->is_held();
+  path_lease.reset();
+  if (activity.unpublished == request.progress) activity.unpublished.reset();
+  co_await DirectoryChange::finish_change(*std::move(change), shard, 0, scope);
+  co_return {};
+}
+
+Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile file,
+                                RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(name.name));
+  if (file.contents.size() > kMaxIoSize) co_return Error{EINVAL};
+  const auto credit = co_await client.memory.acquire_for_write(file.contents.size());
+  CreateWholeFile request{name, file.mode, file.mtime_ns, file.contents.size()};
+  co_await RunUnlocked([&] { request.blocks = make_blocks(0, file.contents); },
+                       request.size >= kMinBulkBytes);
+  co_return co_await send_entry_creation(client, get_entry_shard(client.node.layout, name), request,
+                                         scope);
+}
+
+Task<Result<Attributes>> create_link(Client& client, const EntryName& name, FileState& file,
+                                     RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(name.name));
+  if (client.cache.find_name(name)) co_return Error{EEXIST};
+  CO_ASSIGN_OR_RETURN(Attributes earlier, co_await get_opening_attributes(client, file, scope));
+  if (earlier.type == FileType::kDirectory) co_return Error{EPERM};
+  CO_RETURN_IF_ERROR(check_deciding_shard(client, file.get_shard()));
+  CO_RETURN_IF_ERROR(co_await send_entry_creation(client, get_entry_shard(client.node.layout, name),
+                                                  CreateLink{name, file.get_id(), earlier.type},
+                                                  scope));
+  // The link exists, so a failure from here on must not fail or repeat the operation.
+  ++earlier.link_count;
+  const Result<Attributes> current = co_await get_current_attributes(client, file, scope);
+  co_return current ? *current : earlier;
+}
+
+Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(request.name.name));
+  const ShardId shard = get_entry_shard(client.node.layout, request.name);
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_removal(scope));
+  request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
+  const Status status = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
+  co_return status;
+}
+
+Task<Status> move_entry(Client& client, RenameEntry request, PathLeaseFlag was_path_leased,
+                        RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(request.source.name));
+  CO_RETURN_IF_ERROR(check_name(request.target.name));
+  const ShardId target_shard = get_entry_shard(client.node.layout, request.target);
+  CO_RETURN_IF_ERROR(check_deciding_shard(client, target_shard));
+  std::optional<DirectoryChange> removal;
+  if (request.source.directory != request.target.directory) {
+    CO_RETURN_IF_ERROR(
+        co_await removal.emplace(client, request.source.directory).begin_removal(scope));
+  }
+  std::optional<PathLease> path_lease;
+  std::optional<DirectoryChange> creation;
+  CO_RETURN_IF_ERROR(co_await begin_creation(client, request.target, request.condition, path_lease,
+                                             creation, scope));
+  const ShardId shard = get_entry_shard(client.node.layout, request.source);
+  request.released = client.cache.release_file(client.cache.find_name(request.source).get(), shard);
+  const Status status = co_await client.shards.call(shard, request, scope);
+  if (was_path_leased) *was_path_leased = path_lease->is_held();
+  path_lease.reset();
+  co_await DirectoryChange::finish_change(*std::move(creation), shard, status.get_code(), scope);
+  if (removal) {
+    co_await DirectoryChange::finish_change(*std::move(removal), shard, status.get_code(), scope);
+  }
+  co_return status.get_code() == EALREADY ? Status() : status;
+}
+
+}  // namespace mayfly

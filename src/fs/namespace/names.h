@@ -1,0 +1,40 @@
+#pragma once
+
+// Operations on directory entries.
+
+#include "fs/api/client.h"
+
+namespace mayfly {
+
+/// Selects among `FileSystem::look_up`, `look_up_for_reading` and `look_up_for_opening`.
+enum class LookUpPurpose : uint8_t { kAttributes, kReading, kOpening };
+
+/// Returns the file of `name`, whose attributes are then as current as `purpose` requires.
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
+                                   RequestScope scope);
+
+/// Returns the new file. This node is a writer of a regular one, and must close it.
+Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope);
+
+/// As above, for a file that may later become `name`.
+Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name, uint32_t mode,
+                                           RequestScope scope);
+
+/// Keeps the directory alive until the request is decided, so `scope` must have no deadline.
+Task<Status> link_inode(Client& client, LinkFile request, PathLeaseFlag was_path_leased,
+                        RequestScope scope);
+
+Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile file,
+                                RequestScope scope);
+
+/// Returns the attributes of `file` with its new name.
+Task<Result<Attributes>> create_link(Client& client, const EntryName& name, FileState& file,
+                                     RequestScope scope);
+
+Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope);
+
+/// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.
+Task<Status> move_entry(Client& client, RenameEntry request, PathLeaseFlag was_path_leased,
+                        RequestScope scope);
+
+}  // namespace mayfly

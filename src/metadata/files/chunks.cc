@@ -1,0 +1,157 @@
+#include "metadata/files/chunks.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "base/task_group.h"
+#include "metadata/files/inodes.h"
+#include "metadata/writers/writers.h"
+#include "replication/recovery/read_repair.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kTrimConcurrency = 32;
+
+std::vector<ShardId> list_chunk_shards(const MetadataShard& shard, const FileChunks& chunks,
+                                       uint64_t offset) {
+  return ChunkMap{shard.get_context().layout, chunks.file, chunks.local_range}.list_shards(
+      offset, chunks.chunk_limit);
+}
+
+Result<WriteData::Reply> submit_write(MetadataOperation operation, WriteData& request) {
+  const FileId file = request.update.range.file;
+  Mutation mutation;
+  WriteData::Reply reply;
+  if (request.progress) {
+    ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(file));
+    if (!apply_write_progress(operation, inode, *request.progress)) return Error{kLeaseEnded};
+    put_inode(mutation, file, inode);
+    reply = make_inode_state(file, inode);
+  }
+  mutation.data.push_back(std::move(request.update));
+  return operation.attempt.submit_with_reply(std::move(mutation), std::move(reply));
+}
+
+/// Replaces the bytes of `block` that are outside `mask` with those of `stored`.
+Status merge_block(Block& block, const BlockList& stored, const ByteMask& mask) {
+  if (!verify_blocks({&block, 1})) {  // The new checksum would hide the corruption.
+    return make_error(EIO, "checksum mismatch in a masked write at offset {}", block.offset);
+  }
+  std::vector<std::byte> merged(block.length);
+  copy_blocks(stored, block.offset, merged);
+  const std::span<const std::byte> bytes = block.get_bytes();
+  for (size_t index = 0; index < merged.size(); ++index) {
+    if (mask.contains(block.offset + index)) merged[index] = bytes[index];
+  }
+  block = std::move(make_blocks(block.offset, merged).front());
+  return {};
+}
+
+Task<Result<WriteData::Reply>> submit_masked_write(MetadataOperation operation,
+                                                   WriteData& request) {
+  PrimaryShard& primary = operation.shard.get_primary();
+  if (!is_bug_planted("merge_skips_pending_writes")) {
+    CO_RETURN_IF_ERROR(co_await primary.wait_for_commit());  // File data changes only at commit.
+  }
+  for (Block& block : request.update.blocks) {
+    const FileRange range{request.update.range.file, block.offset, block.get_end()};
+    CO_ASSIGN_OR_RETURN(const BlockList stored,
+                        co_await read_with_repair(operation.shard.get_context(), primary, range));
+    Status status;
+    co_await RunUnlocked([&] { status = merge_block(block, stored, *request.mask); });
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return submit_write(operation, request);
+}
+
+}  // namespace
+
+Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteData& request) {
+  MetadataShard& shard = operation.shard;
+  const FileId file = request.update.range.file;
+  while (shard.get_merging_files().contains(file) && !is_bug_planted("write_overtakes_merge")) {
+    co_await shard.get_release_condition().wait();
+  }
+  if (!request.mask) co_return submit_write(operation, request);
+  shard.get_merging_files().insert(file);
+  Result<WriteData::Reply> reply = co_await submit_masked_write(operation, request);
+  shard.get_merging_files().erase(file);
+  shard.get_release_condition().notify_all();
+  co_return reply;
+}
+
+Task<Status> serve_request(MetadataOperation operation, const CheckWriteSpace& request) {
+  return operation.attempt.check_space(Space{request.length} + estimate_metadata_space());
+}
+
+Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {
+  const FileRange& range = request.range;
+  CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(
+      (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize));
+  MetadataShard& shard = operation.shard;
+  Result<BlockList> blocks = Error{EIO};
+  if (!request.repairs) blocks = co_await shard.get_store().read_blocks(range);
+  if (!blocks) blocks = co_await read_with_repair(shard.get_context(), shard.get_primary(), range);
+  if (blocks && blocks->size() > kMaxFrameBufferCount) co_return Error{EMSGSIZE};
+  co_return blocks;
+}
+
+Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request) {
+  if (!operation.attempt.is_read_only()) {
+    CO_RETURN_IF_ERROR(co_await operation.shard.get_primary().wait_for_commit());
+  }
+  co_return operation.shard.get_store().get_data_end(request.file);
+}
+
+Task<Status> serve_request(MetadataOperation operation, const TrimData& request) {
+  if (!operation.shard.get_primary().has_pending_mutations() &&
+      operation.shard.get_store().get_data_end(request.file) <= request.offset) {
+    co_return {};
+  }
+  Mutation mutation;
+  add_trim(mutation, request.file, request.offset);
+  co_return operation.attempt.submit_with_reply(std::move(mutation));
+}
+
+Task<std::optional<BlockList>> read_small_file(MetadataShard& shard, const InodeState& inode) {
+  const Attributes& file = inode.attributes;
+  const FileRange range{file.id, 0, file.size};
+  // The data of a pending mutation is not applied yet, although its inode is.
+  const bool is_settled =
+      !file.has_writer && !file.is_importing && !shard.get_primary().has_pending_mutations();
+  if (file.type != FileType::kRegular || file.size == 0 || file.size > kBlockSize ||
+      inode.local_range || !is_settled || !shard.get_store().is_resident(range)) {
+    co_return std::nullopt;
+  }
+  Result<BlockList> blocks = co_await shard.get_store().read_blocks(range);
+  // No reply memory is reserved, and fragments may refer to many buffers.
+  if (!blocks || count_buffer_bytes(*blocks) > kBlockSize) co_return std::nullopt;
+  co_return *std::move(blocks);
+}
+
+void add_trim(Mutation& mutation, FileId file, uint64_t offset) {
+  mutation.data.push_back({{file, offset, kMaxFileSize}});
+}
+
+bool has_remote_chunks(const Inode& inode) { return inode.chunk_limit > 1 || inode.local_range; }
+
+Task<Status> trim_chunks(MetadataShard& shard, FileChunks chunks, uint64_t offset) {
+  std::vector<ShardId> shards = list_chunk_shards(shard, chunks, offset);
+  std::erase(shards, get_inode_shard(chunks.file));
+  co_return co_await run_concurrently(shards.size(), kTrimConcurrency, [&](size_t index) {
+    return shard.update_shard(shards[index], TrimData{chunks.file, offset});
+  });
+}
+
+Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode,
+                                    uint64_t offset) {
+  const auto shards =
+      list_chunk_shards(shard, {file, inode.chunk_limit, inode.local_range}, offset);
+  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> ends,
+                      co_await shard.call_shards(shards, GetDataEnd{file}));
+  ends.push_back(inode.size);
+  co_return std::ranges::max(ends);
+}
+
+}  // namespace mayfly

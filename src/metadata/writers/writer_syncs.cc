@@ -1,0 +1,231 @@
+#include "metadata/writers/writer_syncs.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+void count_sync(Inode& inode) {
+  if (!inode.has_killed_writer) inode.sync_count = std::max(inode.sync_count + 1, 1U);
+}
+
+bool has_announced_writes(const WriterSync& sync) {
+  return sync.announced_serial > sync.synced_serial;
+}
+
+/// Returns whether the file has data, and a close or sync has followed all its writes.
+bool has_only_synced_data(const Inode& inode) {
+  return inode.size > 0 && inode.sync_count > 0 && !inode.has_killed_writer &&
+         inode.lost_writers.empty() &&
+         std::ranges::none_of(inode.writer_syncs, has_announced_writes);
+}
+
+/// Returns whether the eviction of `node` was recorded.
+bool erase_eviction(Inode& inode, NodeId node) {
+  const bool was_lost = std::erase(inode.lost_writers, node) > 0;
+  if (was_lost) count_sync(inode);
+  return std::erase(inode.unconfirmed_writers, node) > 0 || was_lost;
+}
+
+/// Applies the report of a node that has returned. Returns whether that has cleared a record.
+bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
+  if (report.open_serial == 0 || report.open_state == OpenState::kOpen) return false;
+  const bool was_unclosed = std::erase(inode.unclosed_writers, node) > 0;
+  return (!report.has_unsynced_writes && erase_eviction(inode, node)) || was_unclosed;
+}
+
+void record_eviction(Inode& inode, std::vector<NodeId>& nodes, NodeId node) {
+  if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  ++inode.kill_count;
+}
+
+bool has_death_after_sync(const Inode& inode) {
+  return (inode.has_killed_synced_writer || !inode.unclosed_writers.empty()) &&
+         !is_bug_planted("synced_writer_counts_as_closed");
+}
+
+WriterSync get_writer_sync(const Inode& inode, LeasedNode writer) {
+  const auto found = std::ranges::find(inode.writer_syncs, writer, &WriterSync::writer);
+  return found == inode.writer_syncs.end() ? WriterSync{writer} : *found;
+}
+
+void erase_writer_sync(Inode& inode, LeasedNode writer) {
+  std::erase_if(inode.writer_syncs, [&](const WriterSync& sync) { return sync.writer == writer; });
+}
+
+void put_writer_sync(Inode& inode, const WriterSync& sync) {
+  erase_writer_sync(inode, sync.writer);
+  inode.writer_syncs.push_back(sync);
+}
+
+}  // namespace
+
+bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  const bool has_new_sync = report.synced_serial > sync.synced_serial;
+  const bool has_new_open_state = report.open_serial > sync.open_serial;
+  if (!has_new_sync && !has_new_open_state && report.announced_serial <= sync.announced_serial) {
+    return false;
+  }
+  if (report.announced_serial > 0 && !inode.annotation.empty()) {
+    inode.annotation.clear();
+    // Conditions and downloads that began with the annotation must notice.
+    ++inode.ctime_ns;
+    ++inode.registration_count;
+  }
+  if (has_new_open_state) {
+    sync.open_serial = report.open_serial;
+    sync.open_state = report.open_state;
+    confirm_close(inode, writer.node, report);
+  }
+  if (has_new_sync) {
+    count_sync(inode);
+    if (report.announced_serial == 0) erase_eviction(inode, writer.node);
+  }
+  sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
+  if (report.announced_serial > sync.announced_serial) {
+    put_writer_sync(inode, sync);
+    inode.had_synced_data |= has_only_synced_data(inode);
+    sync.announced_serial = report.announced_serial;
+  }
+  put_writer_sync(inode, sync);
+  return true;
+}
+
+void begin_registration(Inode& inode, NodeId node, const SyncReport& report) {
+  constexpr NodeId kRestartedNode{UINT32_MAX};
+  if (report.open_serial != 0) return;
+  for (auto* nodes : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers}) {
+    if (std::erase(*nodes, node) > 0 && std::ranges::count(*nodes, kRestartedNode) == 0) {
+      nodes->push_back(kRestartedNode);
+    }
+  }
+}
+
+bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  if (serial <= sync.progress_serial) return false;
+  sync.progress_serial = serial;
+  put_writer_sync(inode, sync);
+  return true;
+}
+
+bool require_polling(Inode& inode, LeasedNode writer) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  if (sync.may_delay_mtime) return false;
+  sync.needs_polling = sync.may_delay_mtime = true;
+  put_writer_sync(inode, sync);
+  return true;
+}
+
+bool may_have_later_mtime(const Inode& inode, LeasedNode writer) {
+  const WriterSync sync = get_writer_sync(inode, writer);
+  return sync.may_delay_mtime && has_announced_writes(sync);
+}
+
+bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {
+  const bool has_closed = confirm_close(inode, node, report);
+  // Any other removal of the registration has counted as a sync.
+  const bool has_synced =
+      report.synced_serial > 0 && report.announced_serial == 0 && erase_eviction(inode, node);
+  if (!has_closed && !has_synced) return false;
+  // No registration stands for the handles that the node still has.
+  if (report.open_state == OpenState::kOpen) record_eviction(inode, inode.unclosed_writers, node);
+  if (report.open_state == OpenState::kUnknown)
+    record_eviction(inode, inode.unconfirmed_writers, node);
+  return true;
+}
+
+WriteInterruption get_interruption(const Inode& inode) {
+  using enum WriteInterruption;
+  const bool has_crash = inode.has_crashed_writer || !inode.lost_writers.empty() ||
+                         !inode.unclosed_writers.empty() || !inode.unconfirmed_writers.empty();
+  if (inode.has_killed_writer) return has_crash ? kKilled : kTerminated;
+  if (!inode.unconfirmed_writers.empty()) return kUnknown;
+  if (has_death_after_sync(inode)) return has_crash ? kAfterSync : kTerminatedAfterSync;
+  return inode.has_superseded_death ? kSuperseded : kNone;
+}
+
+bool has_dead_writer(const Inode& inode) {
+  return inode.has_killed_writer || !inode.lost_writers.empty() ||
+         !inode.unconfirmed_writers.empty() || has_death_after_sync(inode);
+}
+
+bool has_unclosed_writes(const Inode& inode) {
+  return (!inode.writers.empty() && !(inode.is_synced && inode.is_closed)) ||
+         inode.has_killed_writer || !inode.lost_writers.empty() || has_death_after_sync(inode);
+}
+
+uint64_t get_closed_size(const Inode& inode) {
+  if (!has_dead_writer(inode)) return inode.writers.empty() ? 0 : inode.closed_size;
+  if (inode.torn_tail.begin > 0 && inode.torn_tail.end == inode.size) return inode.torn_tail.begin;
+  if (inode.size_before_appends > 0) return inode.size;
+  return inode.had_synced_data ? kUnknownClosedSize : 0;
+}
+
+void clear_dead_writers(Inode& inode) {
+  inode.torn_tail = {};
+  inode.lost_writers.clear();
+  inode.unconfirmed_writers.clear();
+  inode.unclosed_writers.clear();
+  inode.has_killed_writer = inode.has_killed_synced_writer = false;
+  inode.has_crashed_writer = inode.has_superseded_death = false;
+}
+
+void apply_writer_change(Inode& inode, const AttributeChange& change) {
+  if (change.size) inode.torn_tail = {};
+  if (change.size == 0) {
+    clear_dead_writers(inode);
+    inode.had_synced_data = false;
+  }
+  if (change.cleared_kill_count == inode.kill_count && has_dead_writer(inode)) {
+    clear_dead_writers(inode);
+    inode.has_superseded_death = !is_bug_planted("later_write_hides_dead_writer");
+    count_sync(inode);
+  }
+  // The writer's data was still in its buffer.
+  if (change.marks_killed_writer && has_only_synced_data(inode)) {
+    inode.had_synced_data = true;
+    if (change.was_writer_appending) inode.size_before_appends = inode.size;
+  }
+  if (const ByteRange tail = change.unsynced_tail; tail.begin < tail.end) {
+    const bool is_continued = inode.torn_tail.end == tail.begin;
+    inode.torn_tail = {is_continued ? inode.torn_tail.begin : tail.begin, tail.end};
+  }
+  inode.has_killed_synced_writer |= change.marks_killed_synced_writer;
+  inode.has_killed_writer |=
+      change.marks_killed_writer && !is_bug_planted("killed_writer_counts_as_closed");
+  if (change.marks_killed_writer || change.marks_killed_synced_writer) {
+    inode.has_crashed_writer |= !change.was_writer_terminated;
+    ++inode.kill_count;
+  }
+}
+
+void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
+  const WriterSync sync = get_writer_sync(inode, writer);
+  std::erase(inode.deferring_writers, writer);
+  std::erase(inode.writers, writer);
+  erase_writer_sync(inode, writer);
+  if (exit == WriterExit::kClosed) {
+    if (sync.synced_serial > 0 && is_bug_planted("any_close_clears_dead_writers"))
+      clear_dead_writers(inode);
+    if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
+    return;
+  }
+  const bool is_lost = has_announced_writes(sync);
+  if (is_bug_planted("unannounced_writes_count_as_closed")) return count_sync(inode);
+  if (is_lost) {
+    // The node may have overwritten data.
+    if (inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
+    record_eviction(inode, inode.lost_writers, writer.node);
+  } else if (sync.open_state == OpenState::kOpen && !is_bug_planted("open_state_not_reported")) {
+    record_eviction(inode, inode.unclosed_writers, writer.node);
+  } else if (sync.open_state != OpenState::kClosed) {
+    record_eviction(inode, inode.unconfirmed_writers, writer.node);
+  }
+}
+
+}  // namespace mayfly

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "base/executor.h"
+#include "runtime/executor/descriptor_watch.h"
+#include "runtime/executor/io_thread.h"
+#include "runtime/executor/spinning_mutex.h"
+
+namespace mayfly {
+
+struct ExecutorOptions {
+  size_t thread_count = 1;
+  /// How long those threads poll after an event before they sleep. Polling saves a wake-up for each
+  /// message that arrives meanwhile, and yields to other threads. See journal/data-path.md.
+  Duration poll_duration = 0us;
+  /// Further I/O threads for large transfers, which never poll. With 0, the others do that work.
+  size_t bulk_thread_count = 0;
+};
+
+/// The executor of a daemon. It has no thread of its own: a thread that posts a callback takes the
+/// executor's mutex and runs the callback itself, because waking another would cost more than most
+/// callbacks do. The I/O threads wait for descriptors and timers.
+///
+/// Code on one executor must reach another executor of the process through `post_unlocked`.
+/// To shut down: call `stop`, destroy the objects that use the executor, then the executor.
+class ThreadedExecutor final : public Executor {
+ public:
+  /// Starts the I/O threads, which inherit the caller's signal mask.
+  static Result<std::unique_ptr<ThreadedExecutor>> create(const ExecutorOptions& options = {});
+  ~ThreadedExecutor() override;
+
+  TimePoint get_time() const override;
+  int64_t get_wall_time_ns() const override;
+  uint64_t get_random() override { return random_(); }
+  void post(Callback callback) override;
+  void post_unlocked(Callback callback) override;
+  void post_bulk(Callback callback) override;
+  TimerId start_timer(TimePoint deadline, Callback callback) override;
+  void cancel_timer(TimerId timer) override;
+
+  /// Thread-safe. `index` is taken modulo the thread count.
+  IoThread& get_thread(size_t index) const { return *threads_[index % thread_count_]; }
+  IoThread& get_bulk_thread(size_t index) const;
+  size_t get_thread_count() const { return thread_count_; }
+
+  /// Runs `callback` on the executor before returning, for example to construct protocol objects.
+  /// Returns false if the executor has stopped. Call it from outside every executor.
+  bool run_callback(Callback callback);
+
+  /// Blocks until `task` completes. Returns ECANCELED if the executor stops first. Call it from
+  /// outside the executor, and not on an I/O thread.
+  template <typename T>
+  Result<T> run_task(Task<Result<T>> task) {
+    Result<T> result = Error{ECANCELED};
+    std::promise<void> lifetime;
+    const std::future<void> destroyed = lifetime.get_future();
+    post([&, lifetime = std::move(lifetime)]() mutable {
+      spawn(store_result(std::move(task), result, std::move(lifetime)));
+    });
+    destroyed.wait();
+    return result;
+  }
+
+  /// Waits for running callbacks, joins the I/O threads, and destroys all tasks and pending
+  /// callbacks. Later posts are dropped. Call it from outside the executor, and not on an I/O
+  /// thread. First join other threads that use the memory of a task, such as disk workers.
+  void stop();
+
+ private:
+  ThreadedExecutor();
+
+  /// Destroying the coroutine abandons the promise, which makes its future ready.
+  template <typename T>
+  static Task<> store_result(Task<T> task, T& result, std::promise<void> /*lifetime*/) {
+    result = co_await Task<T>(std::move(task));
+  }
+
+  void run_ready_callbacks();
+  Status create_system_timer();
+  void run_due_timers();
+  void request_wakeup(TimePoint deadline);
+  void arm_system_timer();
+
+  std::vector<std::unique_ptr<IoThread>> threads_;  ///< The bulk threads come last.
+  size_t thread_count_ = 0;
+  FileDescriptor system_timer_;
+  std::unique_ptr<DescriptorWatch> system_timer_watch_;
+  std::mutex system_timer_mutex_;
+  std::atomic<TimePoint> wakeup_time_ = kNoDeadline;  ///< No later than the earliest timer.
+  std::atomic<size_t> unlocked_callback_count_ = 0;   ///< Queued or running, on all threads.
+
+  SpinningMutex mutex_;  ///< Guards the members below, and all protocol state.
+  bool is_stopped_ = false;
+  std::deque<Callback> ready_callbacks_;
+  absl::btree_map<TimerId, Callback> timers_;
+  uint64_t next_timer_sequence_ = 1;
+  size_t next_bulk_thread_ = 0;
+  std::mt19937_64 random_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,203 @@
+#include "runtime/tcp/tcp_transport.h"
+
+#include <algorithm>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/tcp/acceptor.h"
+#include "runtime/tcp/connection.h"
+#include "runtime/tcp/socket.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kMinReconnectDelay = 10ms;
+constexpr Duration kMaxReconnectDelay = 250ms;
+
+/// Unauthenticated connections allowed beyond all that the peers can open at once.
+constexpr uint64_t kSpareHandshakeCount = 64;
+
+class TcpTransport final : public Transport, private ConnectionOwner {
+ public:
+  TcpTransport(ThreadedExecutor& executor, std::unique_ptr<PolledDescriptor> listener,
+               Secret secret, TcpTransportOptions options)
+      : executor_(executor),
+        secret_(std::move(secret)),
+        options_(std::move(options)),
+        request_pool_(options_.request_bytes),
+        replication_pool_(options_.replication_bytes),
+        backfill_pool_(options_.backfill_bytes),
+        acceptor_(executor.get_thread(0), std::move(listener)) {
+    for (const std::string& address : options_.addresses) peers_.push_back({address});
+  }
+
+  void set_receiver(Receiver receiver) override {
+    receiver_ = std::move(receiver);
+    if (std::exchange(is_accepting_, true)) return;
+    acceptor_.start([this](FileDescriptor socket) {
+      executor_.run_callback([&] { add_incoming_connection(std::move(socket)); });
+    });
+  }
+
+  void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
+    if (peer.value >= peers_.size()) return;
+    const uint32_t index =
+        flow % count_connections(channel) + ((flow & kBulkFlow) != 0 ? kFirstBulkIndex : 0);
+    const ConnectionKey key{peer, channel, static_cast<uint8_t>(index)};
+    ConnectionPointer& connection = outgoing_[key];
+    if (!connection) {
+      connection = create_connection();
+      const Peer& state = peers_[peer.value];
+      connection->start_outgoing(key, state.address,
+                                 std::max(state.reconnect_time - executor_.get_time(), 0ns));
+    }
+    connection->send_frame(std::move(frame));
+  }
+
+  void send_reply(Origin origin, Frame frame) override {
+    const auto found = incoming_by_id_.find(origin.connection_id);
+    if (found != incoming_by_id_.end()) found->second->send_frame(std::move(frame));
+  }
+
+  void disconnect_peer(NodeId peer) override {
+    close_peer_connections(outgoing_, peer);
+    close_peer_connections(incoming_, peer);
+  }
+
+  void set_address(NodeId peer, const std::string& address) override {
+    if (peer.value >= peers_.size() || peers_[peer.value].address == address) return;
+    peers_[peer.value] = {address};
+    close_peer_connections(outgoing_, peer);
+  }
+
+ private:
+  using ConnectionPointer = std::shared_ptr<Connection>;
+  using ConnectionTable = absl::btree_map<ConnectionKey, ConnectionPointer>;
+
+  struct Peer {
+    std::string address;
+    Duration reconnect_delay = 0ns;
+    TimePoint reconnect_time;  ///< New connections wait for it, and queue their frames meanwhile.
+  };
+
+  ThreadedExecutor& get_executor() const override { return executor_; }
+  const Secret& get_secret() const override { return secret_; }
+  const TcpTransportOptions& get_options() const override { return options_; }
+
+  CreditPool* find_credit_pool(Channel channel) override {
+    if (channel == Channel::kData) return &request_pool_;
+    if (channel == Channel::kBackfill) {
+      return options_.backfill_bytes > 0 ? &backfill_pool_ : &replication_pool_;
+    }
+    return channel == Channel::kReplication ? &replication_pool_ : nullptr;
+  }
+
+  uint32_t count_connections(Channel channel) const {
+    if (channel == Channel::kData) return options_.data_connection_count;
+    if (channel == Channel::kBackfill) return count_backfill_connections(peers_.size());
+    return channel == Channel::kReplication ? options_.replication_connection_count : 1;
+  }
+
+  ConnectionPointer create_connection() {
+    const uint64_t id = next_connection_id_++;
+    ConnectionOwner& owner = *this;
+    return std::make_shared<Connection>(owner, executor_.get_thread(id), id);
+  }
+
+  void add_incoming_connection(FileDescriptor socket) {
+    // Closing the oldest, not refusing the newest, keeps silent clients from excluding peers.
+    if (unauthenticated_.size() >= options_.count_sockets() / 2 + kSpareHandshakeCount) {
+      close_connection(std::move(unauthenticated_.extract(unauthenticated_.begin()).mapped()));
+    }
+    const ConnectionPointer connection = create_connection();
+    unauthenticated_.emplace(connection->get_id(), connection);
+    connection->start_incoming(std::move(socket));
+  }
+
+  void handle_authenticated(const ConnectionPointer& connection) override {
+    Peer& peer = peers_[connection->get_key().peer.value];
+    peer.reconnect_delay = 0ns;
+    peer.reconnect_time = {};
+    if (unauthenticated_.erase(connection->get_id()) == 0) return;
+    // The peer has abandoned an earlier connection with this key, perhaps by losing power.
+    if (auto previous = std::exchange(incoming_[connection->get_key()], connection)) {
+      close_connection(std::move(previous));
+    }
+    incoming_by_id_.emplace(connection->get_id(), connection.get());
+  }
+
+  void handle_frame(const Connection& connection, Frame frame) override {
+    if (receiver_) receiver_({connection.get_key().peer, connection.get_id()}, std::move(frame));
+  }
+
+  void handle_closed(const Connection& connection) override {
+    if (connection.is_incoming()) {
+      unauthenticated_.erase(connection.get_id());
+      if (incoming_by_id_.erase(connection.get_id()) > 0) incoming_.erase(connection.get_key());
+      return;
+    }
+    const auto found = outgoing_.find(connection.get_key());
+    if (found == outgoing_.end() || found->second.get() != &connection) return;
+    outgoing_.erase(found);
+    Peer& peer = peers_[connection.get_key().peer.value];
+    const Duration delay =
+        std::clamp(2 * peer.reconnect_delay, kMinReconnectDelay, kMaxReconnectDelay);
+    peer.reconnect_delay = delay;
+    peer.reconnect_time = executor_.get_time() + executor_.get_random_duration(delay / 2, delay);
+  }
+
+  /// Closes a connection that the caller has removed from its table.
+  void close_connection(ConnectionPointer connection) {
+    incoming_by_id_.erase(connection->get_id());
+    executor_.post_unlocked([connection = std::move(connection)] { connection->close(); });
+  }
+
+  void close_peer_connections(ConnectionTable& table, NodeId peer) {
+    auto entry = table.lower_bound({peer});
+    while (entry != table.end() && entry->first.peer == peer) {
+      close_connection(std::move(entry->second));
+      entry = table.erase(entry);
+    }
+  }
+
+  ThreadedExecutor& executor_;
+  const Secret secret_;
+  const TcpTransportOptions options_;
+  CreditPool request_pool_;
+  CreditPool replication_pool_;
+  CreditPool backfill_pool_;
+  Acceptor acceptor_;
+
+  // These belong to the executor.
+  Receiver receiver_;
+  bool is_accepting_ = false;
+  uint64_t next_connection_id_ = 1;
+  std::vector<Peer> peers_;
+  ConnectionTable outgoing_;
+  ConnectionTable incoming_;
+  absl::flat_hash_map<uint64_t, Connection*> incoming_by_id_;
+  absl::btree_map<uint64_t, ConnectionPointer> unauthenticated_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> create_tcp_transport(ThreadedExecutor& executor,
+                                                        FileDescriptor listener,
+                                                        const Secret& secret,
+                                                        TcpTransportOptions options) {
+  for (const uint32_t count :
+       {options.data_connection_count, options.replication_connection_count}) {
+    if (count == 0 || count > kMaxConnectionsPerChannel) {
+      return make_error(EINVAL, "a channel needs 1 to {} connections, not {}",
+                        kMaxConnectionsPerChannel, count);
+    }
+  }
+  RETURN_IF_ERROR(adopt_listener(listener.get()));
+  ASSIGN_OR_RETURN(auto polled_listener,
+                   PolledDescriptor::create(executor.get_thread(0), std::move(listener)));
+  return std::make_unique<TcpTransport>(executor, std::move(polled_listener), secret,
+                                        std::move(options));
+}
+
+}  // namespace mayfly

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+
+#include "staging/archive/archive.h"
+#include "staging/transfer/checksum.h"
+
+namespace mayfly {
+
+/// Uninitialized memory that is aligned for direct I/O.
+class CopyBuffer {
+ public:
+  /// Rounds `size` up to the alignment.
+  explicit CopyBuffer(size_t size);
+
+  std::span<std::byte> get_bytes() const { return {bytes_.get(), size_}; }
+
+ private:
+  size_t size_;
+  std::unique_ptr<std::byte, decltype(&std::free)> bytes_;
+};
+
+/// Reads a range of an archive file piece by piece, skips its holes, and adds its data to a
+/// checksum. The methods block. The constructor's arguments must outlive the reader.
+class RangeReader {
+ public:
+  RangeReader(ArchiveFile& file, ByteRange range, const CopyBuffer& buffer, FileChecksum& checksum)
+      : file_(file),
+        buffer_(buffer.get_bytes()),
+        checksum_(checksum),
+        end_(range.end),
+        extent_{range.begin, range.begin} {}
+
+  /// Reads the rest of the range without searching for holes, which then read as zeros.
+  void disable_hole_search() { extent_.end = end_; }
+
+  bool is_finished() const { return extent_.begin == end_; }
+
+  /// Reads the next data into the start of the buffer and returns its range, which is empty if only
+  /// a hole remained. Fails with kConflict if the file ends within the data.
+  Result<ByteRange> read_piece();
+
+  Status read_remaining_pieces();
+
+ private:
+  ArchiveFile& file_;
+  std::span<std::byte> buffer_;
+  FileChecksum& checksum_;
+  uint64_t end_;
+  ByteRange extent_;  ///< The unread part of the current run of data.
+};
+
+}  // namespace mayfly

@@ -1,0 +1,209 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "staging/checkpoint/change_order.h"
+#include "staging/checkpoint/cut_messages.h"
+#include "staging/checkpoint/result_tracker.h"
+#include "staging/job/attempt.h"
+
+namespace mayfly::staging {
+
+/// What a mutation changes: a file, or with `name` an entry of a directory.
+struct MutationTarget {
+  FileId inode;
+  std::string_view name;
+};
+
+/// A mutation is in flight from `CheckpointWatches::admit_mutation` until this is destroyed.
+struct WatchedMutation : ListHook {
+  explicit WatchedMutation(MutationTarget target, MutationTarget source = {})
+      : target(target), source(source) {}
+
+  MutationTarget target;
+  MutationTarget source;  ///< Of a rename.
+};
+
+/// A cut that a holder of the plan keeps for the leader's successor.
+struct CutReplica {
+  uint64_t serial = 0;
+  std::optional<uint32_t> directory_mode;
+  Snapshot entries;
+  std::vector<uint64_t> first_passes;  ///< See `ReplicateCut`.
+  std::set<std::string> unclosed_paths;
+  bool is_revoked = false;
+};
+
+/// One node's side of the rounds of one checkpoint directory.
+///
+/// The node learns the directory's inodes from each round, and between rounds from its own lookups
+/// and creates, because an application reaches a new inode only through those.
+class CheckpointWatch {
+ public:
+  /// The references must outlive the watch.
+  CheckpointWatch(const StagingEnvironment& environment, const std::string& store_path,
+                  const IntrusiveList<WatchedMutation>& mutations)
+      : environment_(environment),
+        mutations_(mutations),
+        round_{store_path},
+        components_(split_path(store_path)) {}
+
+  Task<Result<std::vector<CutTrigger>>> lock_directory(NodeId leader, LockDirectory request);
+  Task<Result<std::vector<CutTrigger>>> complete_markers(uint64_t serial);
+  Task<Status> watch_inodes(WatchInodes request);
+  void unlock_directory(const UnlockDirectory& request);
+  void add_replica_part(ReplicateCut request);
+  void record_saved_results(ReplicateSavedResults request);
+  void revoke_replicas(uint64_t serial);
+
+  uint64_t get_last_serial() const { return round_.serial; }
+  const CutReplica& get_replica() const { return replica_; }
+
+  /// A holder of the plan keeps the last announcements, in case it becomes the leader.
+  void record_change(const AnnounceChange& change);
+  const std::deque<RecordedChange>& get_recent_changes() const { return recent_changes_; }
+
+  bool covers_target(MutationTarget target) const;
+
+  /// Notes that `entry` names `file`.
+  void add_entry(MutationTarget entry, FileId file, FileType type);
+
+  /// Returns whether `mutation`, which changes no byte before `offset`, may begin now.
+  bool admits_mutation(const WatchedMutation& mutation, uint64_t offset);
+
+  /// Waits for a change of the condition for which `admits_mutation` has returned false.
+  Task<Status> wait_for_admission(const WatchedMutation& mutation);
+
+  /// Notes that `mutation` has been admitted.
+  void record_mutation(const WatchedMutation& mutation, uint64_t offset);
+
+  /// If a change of `target` may make a marker visible, waits until all nodes have locked the
+  /// directory, and exempts `target` from that lock. `wait_for_round` ends the exemption of a file.
+  Task<> start_marker(MutationTarget target, bool is_directory);
+
+  /// Ends the exemption of `target`, and passes it to `file` if that is set.
+  void transfer_marker(MutationTarget target, std::optional<FileId> file);
+
+  /// Notes that an application has opened `file` for reading while it has unsynced writes.
+  void record_early_read(FileId file);
+
+  /// Tells the holders of the plan that `target` is about to change, if the generations are
+  /// inferred.
+  Task<> announce_change(MutationTarget target);
+
+  /// Waits for a round, if `trigger` concerns a marker or an awaited file. After the I/O timeout,
+  /// the state is skipped.
+  Task<> wait_for_round(CutTrigger trigger);
+
+  void record_removal(MutationTarget entry);
+
+  /// Waits until no uncommitted cut needs the results that the removal of `entry` takes away.
+  Task<Status> wait_for_saved_results(MutationTarget entry);
+
+  /// Returns the latest round whose markers are complete, or 0 if no removal waits for results.
+  uint64_t get_marked_serial() const { return may_have_unsaved_results_ ? scanned_serial_ : 0; }
+  ResultTracker& get_results() { return results_; }
+
+  /// Makes the rounds report `handle` of `file` with `kind`, or no longer if that is absent.
+  void set_handle_state(FileHandle handle, FileId file, std::optional<CutTrigger::Kind> kind);
+
+ private:
+  struct Inode {
+    WatchedInode state;
+    uint64_t serial = 0;  ///< Of the round that listed it, or that preceded its lookup.
+  };
+  struct PendingTrigger : ListHook {
+    CutTrigger trigger;
+    uint64_t serial = 0;  ///< Of the round that has been told of it.
+    bool is_served = false;
+  };
+  struct StartedMarker {
+    uint64_t serial = 0;      ///< Of the first round that has exempted it, or 0.
+    bool is_flushed = false;  ///< A `CutTrigger::Kind::kEmptyMarker` is due.
+  };
+  using TargetKey = std::pair<FileId, std::string>;
+
+  static TargetKey make_key(MutationTarget target) {
+    return {target.inode, std::string(target.name)};
+  }
+  bool is_exempt(const WatchedMutation& mutation) const;
+  bool is_locked_out(const WatchedMutation& mutation);
+  std::vector<CutTrigger> list_triggers();
+
+  const WatchedInode* find_inode(FileId id) const;
+  bool covers_mutation(const WatchedMutation& mutation) const {
+    return covers_target(mutation.target) || covers_target(mutation.source);
+  }
+  bool is_leader_alive() const;
+  /// Once this returns false, it does until the next round.
+  bool check_lock();
+  Task<Status> drain_mutations(uint64_t serial);
+  void request_round(bool follows_removal);
+  Task<uint64_t> query_creation_serial(std::vector<uint64_t> entry_keys);
+  Status check_leader_timeout(TimePoint deadline) const;
+
+  const StagingEnvironment& environment_;
+  const IntrusiveList<WatchedMutation>& mutations_;
+  RoundId round_;
+  const std::vector<std::string> components_;
+  NodeId leader_;
+  LeaseId leader_lease_;
+  std::optional<TimePoint> lock_expiry_;
+  PathFilter marker_names_;  ///< Excludes the last components of the markers' paths.
+  absl::flat_hash_map<FileId, Inode> inodes_;
+  size_t added_inode_count_ = 0;
+  bool has_reported_removal_ = false;
+  IntrusiveList<PendingTrigger> triggers_;
+  std::map<TargetKey, StartedMarker> started_markers_;
+  uint64_t exempting_serial_ = 0;  ///< Of the round whose `complete_markers` is waiting, or 0.
+  /// The markers that were read before their completion, and whether a change has followed.
+  std::map<FileId, bool> early_reads_;
+  bool is_round_incomplete_ = false;
+  bool has_overtaken_round_ = false;  ///< A change has followed the loss of that round's lock.
+  Condition lock_changed_;
+  ResultTracker results_;
+  bool may_have_unsaved_results_ = false;
+  uint64_t scanned_serial_ = 0;  ///< Of the latest round that has sent its inodes.
+  std::map<FileHandle, CutTrigger> handle_triggers_;
+  std::deque<RecordedChange> recent_changes_;
+  CutReplica replica_;
+  CutReplica partial_replica_;
+  ReplicateSavedResults saved_results_;  ///< The latest. It may overtake a `ReplicateCut`.
+};
+
+/// What the leader does for the nodes' requests.
+class CutListener {
+ public:
+  virtual ~CutListener() = default;
+
+  virtual void request_round(const RequestRound& request) = 0;
+  virtual bool preserve_file(FileId file) = 0;
+  virtual bool preserve_results(const PreserveResults& request) = 0;
+  virtual void record_change(const AnnounceChange& change) = 0;
+};
+
+/// This node's watches and, where it is the leader, its listeners.
+class CheckpointWatches {
+ public:
+  explicit CheckpointWatches(const StagingEnvironment& environment);
+
+  /// A watch is never destroyed.
+  CheckpointWatch& get_watch(const std::string& store_path);
+  std::map<std::string, CheckpointWatch>& get_watches() { return watches_; }
+
+  /// `listener` may be null.
+  void set_listener(const std::string& store_path, CutListener* listener) {
+    listeners_[store_path] = listener;
+  }
+
+  /// Waits until all watches admit `mutation`, which changes no byte before `offset`.
+  Task<Status> admit_mutation(WatchedMutation& mutation, uint64_t offset = UINT64_MAX);
+
+ private:
+  const StagingEnvironment& environment_;
+  IntrusiveList<WatchedMutation> mutations_;
+  std::map<std::string, CheckpointWatch> watches_;  ///< By store path.
+  std::map<std::string, CutListener*> listeners_;
+};
+
+}  // namespace mayfly::staging

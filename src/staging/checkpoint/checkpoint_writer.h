@@ -1,0 +1,81 @@
+#pragma once
+
+#include "staging/checkpoint/checkpoint_commit.h"
+#include "staging/checkpoint/held_files.h"
+
+namespace mayfly::staging {
+
+/// Writes generations of one checkpoint directory to the archive, within one attempt. After any
+/// error but kFileNotClosed, only a new writer knows what is committed.
+class CheckpointWriter {
+ public:
+  /// A program that rewrites its files in place would outrun a slow archive for ever, so once that
+  /// has happened, the writer sets `clones_files`. The arguments must outlive the writer.
+  CheckpointWriter(WorkerContext& context, Attempt& attempt, bool& clones_files);
+
+  /// Creates the directory if it is missing, fences off earlier writers, and completes their
+  /// commit. Returns the last committed manifest, if there is one.
+  Task<Result<std::optional<Manifest>>> take_over(const LockOwner& owner, bool may_replace_owner);
+
+  bool has_created_directory() const { return has_created_directory_; }
+
+  /// Commits `manifest`, whose entries the archive already has.
+  Task<Status> commit_unchanged(Manifest manifest);
+
+  /// Adds the `is_retained` flags of `snapshot`, which equals the last commit, to the manifest.
+  Task<Status> record_retained_files(const Snapshot& snapshot);
+
+  const Manifest& get_committed() const { return committed_; }
+
+  /// Copies what `snapshot` has changed to hidden names, through `held_files`, and returns the
+  /// number of bytes. Fails with kFileNotClosed if a file has changed, or once `is_superseded` is
+  /// true.
+  Task<Result<uint64_t>> copy_snapshot(const Snapshot& snapshot, HeldFiles& held_files,
+                                       std::function<bool()> is_superseded);
+
+  /// Commits `next`, whose entries have just been copied, and applies it. Fills its `copies`.
+  /// With `on_irreversible`, it keeps a `PreviousCommit`, or calls that function with the error.
+  Task<Status> commit_snapshot(Manifest next, std::function<void(const Error&)> on_irreversible);
+
+  Task<Status> remove_previous_commit();
+
+  /// Leaves only the manifest of all that is hidden.
+  Task<Status> finish_directory();
+
+ private:
+  /// An entry of the next generation that has a hidden name in the archive.
+  struct HiddenEntry {
+    SnapshotEntry entry;
+    std::string archive_path;
+    ArchivedCopy copy;
+  };
+
+  Task<Status> apply_manifest(const Manifest& manifest);
+  Task<Status> keep_previous_commit(const Manifest& next);
+  Snapshot select_uncopied_files(const Snapshot& snapshot) const;
+  Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
+  /// Fails with EEXIST if the archive would take two paths of `snapshot` for one.
+  Task<Status> check_case_collisions(const Snapshot& snapshot);
+  Task<Status> create_directories(const Snapshot& snapshot);
+  Task<Status> make_parents_writable(const Snapshot& files);
+  std::string get_location(const std::string& directory) const;
+  std::string make_hidden_path(const std::string& path) const;
+  Task<Status> link_moved_file(const std::string& path, const SnapshotEntry& entry);
+  Task<Status> copy_file(HeldFiles& held_files, const std::string& path,
+                         const SnapshotEntry& entry);
+  Task<Status> complete_import(const SnapshotEntry& entry);
+  Task<Status> restrict_directory(std::string path, uint32_t old_mode, uint32_t mode);
+  Task<Status> restrict_directories(const Manifest& next);
+
+  WorkerContext& context_;
+  Attempt& attempt_;
+  FileSystem& file_system_;
+  bool& clones_files_;
+  const std::string& path_;
+  const CheckpointDirectory directory_;
+  bool has_created_directory_ = false;
+  Manifest committed_;
+  std::map<std::string, HiddenEntry> hidden_entries_;  ///< A failed snapshot leaves some for reuse.
+};
+
+}  // namespace mayfly::staging

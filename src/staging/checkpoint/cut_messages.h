@@ -1,0 +1,193 @@
+#pragma once
+
+// A *cut* is the state of a checkpoint directory at one instant. The drain's leader takes it in a
+// *round*: all nodes lock the directory, the leader scans it, and they unlock it. Afterwards a node
+// asks the leader before it overwrites a file of the cut. docs/checkpoints.md has the protocol.
+
+#include "staging/transfer/messages.h"
+
+namespace mayfly::staging {
+
+struct RoundId {
+  std::string store_path;  ///< Of the checkpoint.
+  uint64_t serial = 0;     ///< Increases, also from one leader to the next.
+};
+
+/// An inode in a checkpoint directory, on the path to it, or in one of its cuts.
+struct WatchedInode {
+  FileId id;
+  /// Of a directory: how many components of the checkpoint's store path lead to it.
+  std::optional<uint32_t> depth;
+  bool is_marker = false;       ///< One of its names may match a `--checkpoint-marker`.
+  bool is_awaited = false;      ///< A cut may wait for its close or sync.
+  uint64_t protected_size = 0;  ///< A change below this offset needs `PreserveFile`.
+
+  friend bool operator==(const WatchedInode&, const WatchedInode&) = default;
+};
+
+/// An application's call that a node reports to a round.
+struct CutTrigger {
+  enum class Kind : uint8_t {
+    kMarker,       ///< It has completed `file`, a possible marker, or has renamed that directory.
+    kEmptyMarker,  ///< It has closed an unwritten descriptor, whose duplicate may still write.
+    kClose,        ///< It has closed or synced an awaited file, or has released an empty marker.
+    kStart,        ///< It would make a marker visible, and waits for `CompleteMarkers`.
+    /// It has changed the directory after a read of the incomplete marker `file` on its node, or,
+    /// without a `file`, after a failed round.
+    kOvertake,
+    kIdleHandle,  ///< It has opened the existing `file` for writing, and has not written.
+    /// It has an unsynced write to `file` that was no append. Without a `file`, to any file.
+    kOverwrite,
+  };
+
+  FileId file;
+  Kind kind = Kind::kMarker;
+  bool is_repeated = false;  ///< Its marker has been visible since a failed round.
+  uint64_t handle_id = 0;    ///< Of a `kIdleHandle`. It is unique among all nodes.
+
+  bool is_valid() const { return kind <= Kind::kOverwrite; }
+};
+
+/// Delays new mutations of the watched inodes, and waits for those in flight.
+struct LockDirectory {
+  static constexpr std::string_view kName = "staging.LockDirectory";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::vector<CutTrigger>;
+
+  RoundId round;
+  LeaseId leader_lease;
+  PathFilter marker;
+  std::vector<std::string> result_paths;  ///< The store paths that `PreserveResults` concerns.
+};
+
+/// Runs the calls with `CutTrigger::Kind::kStart` within the lock, which all nodes have by now, and
+/// waits for the completion of their markers. The reply replaces that of `LockDirectory`.
+struct CompleteMarkers {
+  static constexpr std::string_view kName = "staging.CompleteMarkers";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::vector<CutTrigger>;
+
+  RoundId round;
+};
+
+/// Extends the lock to `inodes`. Fails unless the lock has lasted since `LockDirectory`.
+struct WatchInodes {
+  static constexpr std::string_view kName = "staging.WatchInodes";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  RoundId round;
+  std::vector<WatchedInode> inodes;
+};
+
+struct UnlockDirectory {
+  static constexpr std::string_view kName = "staging.UnlockDirectory";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  enum class Outcome : uint8_t {
+    kRepeat,    ///< The triggers wait for another round.
+    kSkipped,   ///< The directory cannot be scanned, so the triggers return without a cut.
+    kComplete,  ///< Only the inodes of this round stay watched.
+    kLast,      ///< The drain has ended, and so does the watch.
+  };
+
+  RoundId round;
+  Outcome outcome = Outcome::kRepeat;
+
+  bool is_valid() const { return outcome <= Outcome::kLast; }
+};
+
+/// Gives a holder of the plan a part of the cut of `round`, for the leader's successor.
+struct ReplicateCut {
+  static constexpr std::string_view kName = "staging.ReplicateCut";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  struct Entry {
+    std::string path;
+    SnapshotEntry entry;
+  };
+
+  RoundId round;
+  std::optional<uint32_t> directory_mode;
+  uint64_t entry_count = 0;            ///< Of all parts, with their `unclosed_paths`.
+  std::vector<uint64_t> first_passes;  ///< As in `ReplicateSavedResults`; empty if unsaved.
+  std::vector<Entry> entries;
+  std::vector<std::string> unclosed_paths;  ///< See `Cut`.
+};
+
+/// Tells a holder of the plan that the results of the cuts up to `round` are saved. The program may
+/// remove them only afterwards, so a successor that lacks this message can save them itself.
+struct ReplicateSavedResults {
+  static constexpr std::string_view kName = "staging.ReplicateSavedResults";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  RoundId round;
+  std::vector<uint64_t> first_passes;  ///< `CommittedResults::first_pass` of each stage-out.
+};
+
+/// Keeps a successor from committing the cuts up to `round`.
+struct RevokeCuts {
+  static constexpr std::string_view kName = "staging.RevokeCuts";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  RoundId round;
+};
+
+/// Asks the leader for a round after `last_round`.
+struct RequestRound {
+  static constexpr std::string_view kName = "staging.RequestRound";
+  static constexpr Channel kChannel = Channel::kMetadata;
+
+  RoundId last_round;
+  bool follows_removal = false;  ///< No call waits for the round.
+};
+
+/// Replies whether the sender may overwrite `file`, because no cut reads it any more. It never
+/// waits: the calls that make the clone need the receive credit.
+struct PreserveFile {
+  static constexpr std::string_view kName = "staging.PreserveFile";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  std::string store_path;
+  FileId file;
+};
+
+/// Replies whether the sender may remove results, because those of all cuts up to `last_round` have
+/// precopies. It never waits.
+struct PreserveResults {
+  static constexpr std::string_view kName = "staging.PreserveResults";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  RoundId last_round;
+  uint64_t creation_serial = 0;  ///< The cuts up to this round do not have the removed entry.
+  bool is_waiting = false;       ///< The removal waits for a positive reply.
+};
+
+/// Calls `ResultTracker::find_creation_serial` on the receiver.
+struct FindCreationSerial {
+  static constexpr std::string_view kName = "staging.FindCreationSerial";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = uint64_t;
+
+  std::string store_path;
+  std::vector<uint64_t> entry_keys;
+};
+
+/// Precedes a change in a checkpoint without a declared marker. See `ChangeOrder`.
+struct AnnounceChange {
+  static constexpr std::string_view kName = "staging.AnnounceChange";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  std::string store_path;
+  FileId inode;
+  std::string name;  ///< The entry of the directory `inode` that changes; empty for a file.
+};
+
+}  // namespace mayfly::staging

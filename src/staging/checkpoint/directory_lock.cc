@@ -1,0 +1,151 @@
+#include "staging/checkpoint/directory_lock.h"
+
+#include "base/task_group.h"
+#include "staging/job/mount_handover.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kRetryDelay = 20ms;
+constexpr size_t kMaxScanCount = 8;
+constexpr size_t kMaxUnlockCallCount = 4;
+constexpr size_t kInodesPerCall = 2048;
+constexpr size_t kEntriesPerCall = 256;
+
+CallOptions make_call_options(const StagingEnvironment& environment) {
+  return {.deadline = environment.executor.get_time() + kCallTimeout};
+}
+
+/// Returns once each holder of the plan has handled `request`, or has been evicted.
+template <typename Request>
+Task<Status> call_plan_holders(const StagingEnvironment& environment, const Attempt& attempt,
+                               Request request) {
+  for (const NodeId holder : get_plan_holders(environment)) {
+    while (!environment.membership.is_sole_survivor() &&
+           environment.membership.get_view().is_member(holder) &&
+           !co_await environment.endpoint.call(holder, request, make_call_options(environment))) {
+      co_await sleep_for(kRetryDelay);
+      CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> DirectoryLock::call_all_nodes(std::function<Task<Status>(NodeId)> call_node) {
+  const Status status = co_await run_concurrently(
+      nodes_.size(), nodes_.size(), [&](size_t index) { return call_node(nodes_[index]); });
+  if (status && join_count_ == get_join_count(environment_.membership.get_view())) co_return {};
+  co_return Error{kConflict, "it cannot be locked on all nodes"};
+}
+
+template <typename Request>
+Task<Result<std::vector<CutTrigger>>> DirectoryLock::collect_triggers(const Request& request) {
+  std::vector<CutTrigger> triggers;
+  CO_RETURN_IF_ERROR(co_await call_all_nodes([&](NodeId node) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await environment_.endpoint.call(
+                                              node, request, make_call_options(environment_)));
+    triggers.insert(triggers.end(), reply.begin(), reply.end());
+    co_return {};
+  }));
+  co_return triggers;
+}
+
+Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
+    std::vector<std::string> result_paths) {
+  const LockDirectory request{round_, environment_.membership.get_lease_id(), checkpoint_.marker,
+                              std::move(result_paths)};
+  CO_ASSIGN_OR_RETURN(std::vector<CutTrigger> triggers, co_await collect_triggers(request));
+  if (std::ranges::count(triggers, CutTrigger::Kind::kStart, &CutTrigger::kind) == 0)
+    co_return triggers;
+  const CompleteMarkers completion{round_};
+  const TimePoint start_time = environment_.executor.get_time();
+  Result<std::vector<CutTrigger>> completed = co_await collect_triggers(completion);
+  marker_wait_duration_ = environment_.executor.get_time() - start_time;
+  co_return completed;
+}
+
+Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {
+  do {
+    const auto part = inodes.first(std::min(inodes.size(), kInodesPerCall));
+    inodes = inodes.subspan(part.size());
+    const WatchInodes request{round_, {part.begin(), part.end()}};
+    CO_RETURN_IF_ERROR(co_await call_all_nodes([&](NodeId node) {
+      return environment_.endpoint.call(node, request, make_call_options(environment_));
+    }));
+  } while (!inodes.empty());
+  co_return {};
+}
+
+Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inodes,
+                                                           const Snapshot* committed) {
+  std::vector<WatchedInode> watched_inodes;
+  for (size_t scan_count = 0; scan_count < kMaxScanCount; ++scan_count) {
+    Result<CheckpointScan> scan =
+        co_await scan_checkpoint(environment_.file_system, checkpoint_, committed);
+    if (scan.get_code() == kConflict) continue;
+    CO_RETURN_IF_ERROR(scan);
+    std::vector<WatchedInode> inodes = list_inodes(*scan);
+    if (inodes == watched_inodes) co_return scan;
+    watched_inodes = std::move(inodes);
+    CO_RETURN_IF_ERROR(co_await watch_inodes(watched_inodes));
+  }
+  co_return Error{kConflict, "it keeps changing"};
+}
+
+Task<Status> DirectoryLock::confirm_lock() { return watch_inodes({}); }
+
+Task<> DirectoryLock::release_lock(UnlockDirectory::Outcome outcome) {
+  const UnlockDirectory request{round_, outcome};
+  // A lock also ends with the next round, with either node's lease, and after the I/O timeout.
+  std::ignore = co_await call_all_nodes([&](NodeId node) -> Task<Status> {
+    for (size_t call_count = 0;
+         call_count < kMaxUnlockCallCount && environment_.membership.get_view().is_member(node);
+         ++call_count) {
+      if (co_await environment_.endpoint.call(node, request, make_call_options(environment_)))
+        break;
+    }
+    co_return {};
+  });
+}
+
+Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path,
+                     CutReplica cut) {
+  const std::vector<NodeId> holders = get_plan_holders(environment);
+  std::ignore =
+      co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
+        auto next_path = cut.unclosed_paths.begin();
+        for (auto next = cut.entries.begin();
+             next != cut.entries.end() || next_path != cut.unclosed_paths.end();) {
+          ReplicateCut request{{store_path, cut.serial},
+                               cut.directory_mode,
+                               cut.entries.size() + cut.unclosed_paths.size(),
+                               cut.first_passes};
+          for (; next != cut.entries.end() && request.entries.size() < kEntriesPerCall; ++next) {
+            request.entries.push_back({next->first, next->second});
+          }
+          while (next_path != cut.unclosed_paths.end() &&
+                 request.entries.size() + request.unclosed_paths.size() < kEntriesPerCall) {
+            request.unclosed_paths.push_back(*next_path++);
+          }
+          if (!co_await environment.endpoint.call(holders[index], request,
+                                                  make_call_options(environment)))
+            break;
+        }
+        co_return {};
+      });
+}
+
+Task<Status> replicate_saved_results(const StagingEnvironment& environment, const Attempt& attempt,
+                                     ReplicateSavedResults request) {
+  return call_plan_holders(environment, attempt, std::move(request));
+}
+
+Task<Status> revoke_cuts(const StagingEnvironment& environment, const Attempt& attempt,
+                         RoundId round) {
+  return call_plan_holders(environment, attempt, RevokeCuts{std::move(round)});
+}
+
+}  // namespace mayfly::staging

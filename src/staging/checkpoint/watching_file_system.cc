@@ -1,0 +1,532 @@
+#include "staging/checkpoint/watching_file_system.h"
+
+#include "fs/api/forwarding_file_system.h"
+#include "staging/checkpoint/tail_tracker.h"
+
+namespace mayfly::staging {
+namespace {
+
+using Kind = CutTrigger::Kind;
+
+class WatchingFileSystem final : public ForwardingFileSystem {
+ public:
+  WatchingFileSystem(FileSystem& target, CheckpointWatches& watches)
+      : ForwardingFileSystem(target), watches_(watches) {}
+
+  Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
+    return run_lookup(&FileSystem::look_up, directory, std::move(name));
+  }
+
+  Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) override {
+    return run_lookup(&FileSystem::look_up_for_reading, directory, std::move(name));
+  }
+
+  Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) override {
+    return run_lookup(&FileSystem::look_up_for_opening, directory, std::move(name));
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
+    CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                        co_await get_target().read_directory(cursor));
+    for (const DirectoryEntry& entry : entries)
+      add_entry({cursor.directory, entry.name}, entry.id, entry.type);
+    co_return entries;
+  }
+
+  Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
+    // The mark does not name its handle, so the tail may belong to another writer.
+    if (change.marks_killed_writer && count_writers(file) == 1)
+      change.unsynced_tail = tails_.get_tail(file);
+    if (change.size) tails_.record_other_change(file, change.size);
+    if (change.mtime_ns) co_await announce_change({file});
+    const bool is_touch = change.mtime_ns && !change.size;
+    if (is_touch) co_await start_marker({file});
+    Result<Attributes> result =
+        co_await run_mutation(WatchedMutation({file}), change.size ? 0 : kNoOffset,
+                              [&] { return get_target().set_attributes(file, change); });
+    if (is_touch && !result) transfer_marker({file}, std::nullopt);
+    if (result && is_touch && result->type != FileType::kDirectory) {
+      co_await wait_for_rounds({file, Kind::kMarker});
+    }
+    co_return result;
+  }
+
+  Task<Result<Attributes>> make_directory(FileId directory, std::string name,
+                                          uint32_t mode) override {
+    const MarkedSerials serials = get_marked_serials();
+    Result<Attributes> result =
+        co_await run_mutation(WatchedMutation({directory, name}), kNoOffset,
+                              [&] { return get_target().make_directory(directory, name, mode); });
+    if (!result) co_return result;
+    add_entry({directory, name}, result->id, result->type);
+    record_new_entry(serials, ResultTracker::make_entry_key(directory, name));
+    co_return result;
+  }
+
+  Task<Result<Attributes>> make_symlink(FileId directory, std::string name,
+                                        std::string target) override {
+    co_return co_await set_entry({directory, name}, {}, [&] {
+      return get_target().make_symlink(directory, name, std::move(target));
+    });
+  }
+
+  Task<Result<Attributes>> make_link(FileId directory, std::string name, FileId file) override {
+    co_return co_await set_entry({directory, name}, {},
+                                 [&] { return get_target().make_link(directory, name, file); });
+  }
+
+  Task<Status> create_whole_file(FileId directory, std::string name, WholeFile file) override {
+    co_return co_await set_entry({directory, name}, {}, [&] {
+      return get_target().create_whole_file(directory, name, file);
+    });
+  }
+
+  Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
+                         std::string annotation, EntryCondition condition,
+                         PathLeaseFlag was_path_leased) override {
+    co_return co_await set_entry({directory, name}, {}, [&] {
+      return get_target().link_file(handle, directory, name, std::move(annotation), condition,
+                                    was_path_leased);
+    });
+  }
+
+  Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
+                            std::string new_name, bool may_replace) override {
+    const Status status = co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+      return get_target().rename_entry(directory, name, new_directory, new_name, may_replace);
+    });
+    record_removal({directory, name});
+    co_return status;
+  }
+
+  Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
+                             std::string new_name, FileId expected) override {
+    const Status status = co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+      return get_target().replace_entry(directory, name, new_directory, new_name, expected);
+    });
+    record_removal({directory, name});
+    co_return status;
+  }
+
+  Task<Status> remove_directory_if(FileId directory, std::string name, FileId expected) override {
+    co_return co_await remove_entry({directory, name}, [&] {
+      return get_target().remove_directory_if(directory, name, expected);
+    });
+  }
+
+  Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
+                              std::string new_name, EntryCondition condition,
+                              PathLeaseFlag was_path_leased) override {
+    co_return co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+      return get_target().rename_file_if(directory, name, new_directory, new_name, condition,
+                                         was_path_leased);
+    });
+  }
+
+  Task<Status> remove_unannotated_directory(FileId directory, std::string name) override {
+    co_return co_await remove_entry({directory, name}, [&] {
+      return get_target().remove_unannotated_directory(directory, name);
+    });
+  }
+
+  Task<Status> unlink_file(FileId directory, std::string name) override {
+    co_return co_await remove_entry({directory, name},
+                                    [&] { return get_target().unlink_file(directory, name); });
+  }
+
+  Task<Status> unlink_file_if(FileId directory, std::string name,
+                              EntryCondition condition) override {
+    co_return co_await remove_entry(
+        {directory, name}, [&] { return get_target().unlink_file_if(directory, name, condition); });
+  }
+
+  Task<Status> remove_directory(FileId directory, std::string name) override {
+    co_return co_await remove_entry({directory, name},
+                                    [&] { return get_target().remove_directory(directory, name); });
+  }
+
+  Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
+                                       OpenOptions options) override {
+    const MutationTarget entry{directory, name};
+    co_await start_marker(entry);
+    // If another file gets the name in between, its `truncate_count` invalidates the cut.
+    FileId truncated_file;
+    if (options.truncates && !options.is_exclusive && is_watched(entry)) {
+      const Result<Attributes> existing =
+          co_await get_target().look_up_for_opening(directory, name);
+      if (existing) truncated_file = existing->id;
+    }
+    const MarkedSerials serials = get_marked_serials();
+    Result<OpenedFile> opened = co_await run_mutation(
+        WatchedMutation({truncated_file}, entry), 0,
+        [&] { return get_target().create_file(directory, name, mode, options); });
+    transfer_marker(entry, opened ? std::optional(opened->attributes.id) : std::nullopt);
+    if (opened) {
+      add_entry(entry, opened->attributes.id, FileType::kRegular);
+      add_handle(*opened, options, options.truncates || opened->attributes.sync_count == 0);
+      if (opened->attributes.sync_count == 0) {
+        record_new_entry(serials, ResultTracker::make_entry_key(directory, name));
+        handles_[opened->handle].created_entry_key =
+            ResultTracker::make_entry_key(directory, name, opened->attributes.id);
+      }
+      if (!options.is_writable && opened->attributes.size == 0) {
+        handles_.erase(opened->handle);  // No write can follow.
+        co_await wait_for_rounds({opened->attributes.id, Kind::kMarker});
+      } else if (handles_[opened->handle].state == HandleState::kSynced) {
+        transfer_marker({opened->attributes.id}, std::nullopt);
+      }
+    }
+    co_return opened;
+  }
+
+  Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) override {
+    return options.is_writable || options.truncates || is_watched({file})
+               ? open_and_track(file, options)
+               : get_target().open_file(file, options);
+  }
+
+  Task<Status> write_file(FileHandle handle, uint64_t offset,
+                          std::span<const std::byte> bytes) override {
+    if (const std::optional<FileId> file = find_watched_file(handle); file && !bytes.empty())
+      tails_.record_write(*file, handle, {offset, offset + bytes.size()}, false);
+    return run_write(handle, offset, bytes.size(), !bytes.empty(),
+                     [=, this] { return get_target().write_file(handle, offset, bytes); });
+  }
+
+  Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
+                                  std::span<const std::byte> bytes, const ByteMask& mask) override {
+    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file);
+    return run_write(handle, offset, bytes.size(), true, [=, this, &mask] {
+      return get_target().write_masked_bytes(handle, offset, bytes, mask);
+    });
+  }
+
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
+                                     std::optional<ByteRange>* stored_prefix) override {
+    const std::optional<FileId> file = find_watched_file(handle);
+    return run_write(handle, kNoOffset, 0, true, [=, this] {
+      return file ? append_and_track(*file, handle, bytes, stored_prefix)
+                  : get_target().append_file(handle, bytes, stored_prefix);
+    });
+  }
+
+  Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
+    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file);
+    return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, 0, true,
+                     [=, this] { return get_target().allocate_range(handle, allocation); });
+  }
+
+  Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
+    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file, change.size);
+    return run_write(handle, 0, 0, change.size != 0,
+                     [=, this] { return get_target().truncate_file(handle, change); });
+  }
+
+  Task<Status> flush_file(FileHandle handle) override {
+    return run_sync(&FileSystem::flush_file, handle, false);
+  }
+
+  Task<Status> flush_last_descriptor(FileHandle handle) override {
+    return run_sync(&FileSystem::flush_last_descriptor, handle, false);
+  }
+
+  Task<Status> sync_file(FileHandle handle) override {
+    if (const auto found = handles_.find(handle); found != handles_.end()) {
+      adopt_writes(found->second);
+      tails_.record_sync(found->second.file);
+    }
+    return run_sync(&FileSystem::sync_file, handle, false);
+  }
+
+  Task<Status> close_file(FileHandle handle) override {
+    return run_sync(&FileSystem::close_file, handle, true);
+  }
+
+ private:
+  static constexpr uint64_t kNoOffset = UINT64_MAX;
+
+  using LookupMethod = decltype(&FileSystem::look_up);
+  using SyncMethod = decltype(&FileSystem::sync_file);
+
+  enum class HandleState : uint8_t {
+    kSynced,
+    kEmptied,      ///< It has created or truncated the file, and has not written since.
+    kSyncedEmpty,  ///< A close or sync has followed `kEmptied`.
+    kWritten,
+  };
+  struct TrackedHandle {
+    FileId file;
+    HandleState state = HandleState::kSynced;
+    bool is_writer = false;
+    uint64_t end_offset = 0;  ///< The file's size at the open, or the end of its highest write.
+    std::optional<Kind> reported_kind;          ///< See `CheckpointWatch::set_handle_state`.
+    std::optional<uint64_t> created_entry_key;  ///< Set if it has created the file.
+  };
+  using MarkedSerials = std::vector<std::pair<CheckpointWatch*, uint64_t>>;
+
+  bool has_watches() const { return !watches_.get_watches().empty(); }
+
+  bool is_watched(MutationTarget target) const {
+    return std::ranges::any_of(watches_.get_watches(),
+                               [&](const auto& item) { return item.second.covers_target(target); });
+  }
+
+  void add_entry(MutationTarget entry, FileId file, FileType type) {
+    for (auto& [path, watch] : watches_.get_watches()) watch.add_entry(entry, file, type);
+  }
+
+  void add_handle(const OpenedFile& opened, OpenOptions options, bool is_emptied) {
+    handles_[opened.handle] = {opened.attributes.id,
+                               is_emptied ? HandleState::kEmptied : HandleState::kSynced,
+                               options.is_writable || is_emptied, opened.attributes.size};
+    if (options.is_writable && !is_emptied) set_handle_state(opened.handle, Kind::kIdleHandle);
+    if (options.is_writable && has_watches())
+      tails_.record_open(opened.attributes.id, opened.handle, opened.attributes.size);
+  }
+
+  std::optional<FileId> find_watched_file(FileHandle handle) const {
+    const auto found = has_watches() ? handles_.find(handle) : handles_.end();
+    return found == handles_.end() ? std::nullopt : std::optional(found->second.file);
+  }
+
+  ptrdiff_t count_writers(FileId file) const {
+    return std::ranges::count_if(handles_, [&](const auto& item) {
+      return item.second.file == file && item.second.is_writer;
+    });
+  }
+
+  Task<Result<uint64_t>> append_and_track(FileId file, FileHandle handle,
+                                          std::span<const std::byte> bytes,
+                                          std::optional<ByteRange>* stored_prefix) {
+    const Result<uint64_t> offset = co_await get_target().append_file(handle, bytes, stored_prefix);
+    if (offset) {
+      tails_.record_write(file, handle, {*offset, *offset + bytes.size()}, true);
+    } else if (stored_prefix != nullptr && *stored_prefix && (*stored_prefix)->get_length() > 0) {
+      tails_.record_write(file, handle, **stored_prefix, true);
+    }
+    co_return offset;
+  }
+
+  void set_handle_state(FileHandle handle, std::optional<Kind> kind) {
+    TrackedHandle& tracked = handles_.at(handle);
+    if (std::exchange(tracked.reported_kind, kind) == kind) return;
+    for (auto& [path, watch] : watches_.get_watches())
+      watch.set_handle_state(handle, tracked.file, kind);
+  }
+
+  /// Returns the watches whose removals may wait for results, with their latest rounds.
+  MarkedSerials get_marked_serials() {
+    MarkedSerials serials;
+    for (auto& [path, watch] : watches_.get_watches()) {
+      if (const uint64_t serial = watch.get_marked_serial()) serials.emplace_back(&watch, serial);
+    }
+    return serials;
+  }
+
+  /// The entry `key` had no closed file at some time after `get_marked_serials` returned `serials`.
+  static void record_new_entry(const MarkedSerials& serials, uint64_t key) {
+    for (const auto& [watch, serial] : serials) watch->get_results().record_new_entry(key, serial);
+  }
+
+  Task<> record_entry_if_free(MutationTarget entry) {
+    const MarkedSerials serials = get_marked_serials();
+    if (serials.empty()) co_return;
+    const Result<Attributes> existing =
+        co_await get_target().look_up_for_opening(entry.inode, std::string(entry.name));
+    if (existing.get_code() == ENOENT)
+      record_new_entry(serials, ResultTracker::make_entry_key(entry.inode, entry.name));
+  }
+
+  void record_removal(MutationTarget entry) {
+    for (auto& [path, watch] : watches_.get_watches()) watch.record_removal(entry);
+  }
+
+  Task<> announce_change(MutationTarget target) {
+    for (auto& [path, watch] : watches_.get_watches()) co_await watch.announce_change(target);
+  }
+
+  Task<> start_marker(MutationTarget target, bool is_directory = false) {
+    for (auto& [path, watch] : watches_.get_watches())
+      co_await watch.start_marker(target, is_directory);
+  }
+
+  void transfer_marker(MutationTarget target, std::optional<FileId> file) {
+    for (auto& [path, watch] : watches_.get_watches()) watch.transfer_marker(target, file);
+  }
+
+  Task<Status> wait_for_saved_results(MutationTarget entry) {
+    for (auto& [path, watch] : watches_.get_watches())
+      CO_RETURN_IF_ERROR(co_await watch.wait_for_saved_results(entry));
+    co_return {};
+  }
+
+  /// An unclosed file is no later version of the result that it replaces.
+  Task<Status> wait_before_rename(MutationTarget source, MutationTarget entry) {
+    CO_RETURN_IF_ERROR(co_await wait_for_saved_results(source));
+    if (get_marked_serials().empty()) co_return {};
+    Result<Attributes> moved =
+        co_await get_target().look_up_for_opening(source.inode, std::string(source.name));
+    if (moved && moved->has_writer) moved = co_await get_target().collect_attributes(moved->id);
+    if (moved && !moved->has_unsynced_writes && !moved->has_dead_writer()) co_return {};
+    const Status status = co_await wait_for_saved_results(entry);
+    co_return status.get_code() == ENOENT ? Status() : status;
+  }
+
+  Task<> wait_for_rounds(CutTrigger trigger) {
+    for (auto& [path, watch] : watches_.get_watches()) co_await watch.wait_for_round(trigger);
+  }
+
+  Task<Result<Attributes>> run_lookup(LookupMethod method, FileId directory, std::string name) {
+    return has_watches() ? look_up_and_watch(method, directory, std::move(name))
+                         : (get_target().*method)(directory, std::move(name));
+  }
+
+  Task<Result<Attributes>> look_up_and_watch(LookupMethod method, FileId directory,
+                                             std::string name) {
+    Result<Attributes> attributes = co_await (get_target().*method)(directory, name);
+    if (attributes) add_entry({directory, name}, attributes->id, attributes->type);
+    co_return attributes;
+  }
+
+  /// `call` changes no byte before `offset`.
+  template <typename Call>
+  std::invoke_result_t<Call> run_mutation(WatchedMutation targets, uint64_t offset, Call call) {
+    WatchedMutation mutation = targets;  // A parameter would outlive the coroutine's body.
+    CO_RETURN_IF_ERROR(co_await watches_.admit_mutation(mutation, offset));
+    co_return co_await call();
+  }
+
+  /// `call` gives `entry` a complete file or directory.
+  template <typename Call>
+  std::invoke_result_t<Call> set_entry(MutationTarget entry, MutationTarget source, Call call) {
+    if (!source.name.empty()) CO_RETURN_IF_ERROR(co_await wait_before_rename(source, entry));
+    co_await record_entry_if_free(entry);
+    co_await announce_change(entry);
+    bool is_directory = false;
+    if (!source.name.empty() && is_watched(entry)) {
+      const Result<Attributes> moved =
+          co_await get_target().look_up_for_opening(source.inode, std::string(source.name));
+      is_directory = moved && moved->type == FileType::kDirectory;
+    }
+    co_await start_marker(entry, is_directory);
+    auto result = co_await run_mutation(WatchedMutation(entry, source), kNoOffset, call);
+    if (!result || !is_watched(entry)) {
+      transfer_marker(entry, std::nullopt);
+      co_return result;
+    }
+    const Result<Attributes> file =
+        co_await look_up_for_opening(entry.inode, std::string(entry.name));
+    transfer_marker(entry, file ? std::optional(file->id) : std::nullopt);
+    if (file) co_await wait_for_rounds({file->id, Kind::kMarker});
+    co_return result;
+  }
+
+  template <typename Call>
+  Task<Status> remove_entry(MutationTarget entry, Call call) {
+    CO_RETURN_IF_ERROR(co_await wait_for_saved_results(entry));
+    co_await announce_change(entry);
+    const Status status = co_await run_mutation(WatchedMutation(entry), kNoOffset, call);
+    record_removal(entry);
+    co_return status;
+  }
+
+  Task<Result<OpenedFile>> open_and_track(FileId file, OpenOptions options) {
+    const FileId changed_file = options.is_writable || options.truncates ? file : FileId();
+    if (options.truncates) co_await start_marker({file});
+    Result<OpenedFile> opened =
+        co_await run_mutation(WatchedMutation({changed_file}), options.truncates ? 0 : kNoOffset,
+                              [&] { return get_target().open_file(file, options); });
+    if (!opened && options.truncates) transfer_marker({file}, std::nullopt);
+    CO_RETURN_IF_ERROR(opened);
+    add_handle(*opened, options, options.truncates);
+    if (!options.is_writable && opened->attributes.has_unsynced_writes &&
+        opened->attributes.size != 0) {
+      for (auto& [path, watch] : watches_.get_watches()) watch.record_early_read(file);
+    }
+    co_return opened;
+  }
+
+  template <typename Call>
+  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, uint64_t length,
+                                       bool has_data, Call call) {
+    return has_watches() ? watch_write(handle, offset, length, has_data, std::move(call)) : call();
+  }
+
+  template <typename Call>
+  std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, uint64_t length,
+                                         bool has_data, Call call) {
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) co_return co_await call();
+    const FileId file = found->second.file;
+    if (offset != kNoOffset && offset != found->second.end_offset) {
+      set_handle_state(handle, Kind::kOverwrite);
+    } else if (found->second.reported_kind == Kind::kIdleHandle) {
+      set_handle_state(handle, std::nullopt);
+    }
+    if (length != 0) found->second.end_offset = std::max(found->second.end_offset, offset + length);
+    if (found->second.state != HandleState::kWritten) {
+      found->second.state = has_data ? HandleState::kWritten : HandleState::kEmptied;
+      if (has_data) co_await announce_change({file});
+      co_await start_marker({file});
+    }
+    co_return co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
+  }
+
+  /// An fsync covers the writes of all handles of its file.
+  void adopt_writes(TrackedHandle& synced) {
+    if (synced.state == HandleState::kWritten || !is_watched({synced.file})) return;
+    for (auto& [handle, other] : handles_) {
+      if (&other == &synced || other.file != synced.file || other.state != HandleState::kWritten)
+        continue;
+      other.state = HandleState::kSynced;
+      synced.state = HandleState::kWritten;
+    }
+  }
+
+  Task<Status> run_sync(SyncMethod method, FileHandle handle, bool releases_handle) {
+    using enum HandleState;
+    const auto call = [&] { return (get_target().*method)(handle); };
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) co_return co_await call();
+    const auto [file, state, is_writer, end_offset, reported_kind, created_entry_key] =
+        found->second;
+    found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
+    if (is_writer) tails_.record_sync(file);
+    if (releases_handle) {
+      handles_.erase(found);
+      tails_.record_release(file, handle);
+    }
+    if (created_entry_key && (state == kWritten || state == kEmptied))
+      record_new_entry(get_marked_serials(), *created_entry_key);
+    if (state == kEmptied) co_await announce_change({file});
+    const Status status = co_await run_mutation(WatchedMutation({file}), kNoOffset, call);
+    if (releases_handle) {
+      for (auto& [path, watch] : watches_.get_watches()) watch.set_handle_state(handle, file, {});
+    } else if (const auto synced = handles_.find(handle); status && synced != handles_.end() &&
+                                                          synced->second.state != kWritten &&
+                                                          reported_kind == Kind::kOverwrite) {
+      set_handle_state(handle, std::nullopt);
+    }
+    CO_RETURN_IF_ERROR(status);
+    if (state == kWritten || state == kEmptied) {
+      const bool is_complete = state == kWritten || releases_handle;
+      co_await wait_for_rounds({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});
+    } else if (releases_handle && is_writer) {
+      co_await wait_for_rounds({file, Kind::kClose});
+    }
+    co_return {};
+  }
+
+  CheckpointWatches& watches_;
+  absl::flat_hash_map<FileHandle, TrackedHandle> handles_;
+  TailTracker tails_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> create_watching_file_system(FileSystem& file_system,
+                                                        CheckpointWatches& watches) {
+  return std::make_unique<WatchingFileSystem>(file_system, watches);
+}
+
+}  // namespace mayfly::staging

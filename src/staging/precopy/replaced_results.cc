@@ -1,0 +1,48 @@
+#include "staging/precopy/replaced_results.h"
+
+#include <sys/stat.h>
+
+#include "staging/archive/archive_directories.h"
+#include "staging/archive/archive_files.h"
+#include "staging/archive/path_aliases.h"
+#include "staging/transfer/paths.h"
+
+namespace mayfly::staging {
+
+std::string get_replaced_directory(std::string_view archive_directory, std::string_view job_label) {
+  return fmt::format("{}/{}-replaced", join_path(archive_directory, kPartialDirectoryName),
+                     job_label);
+}
+
+void inherit_result_protection(Transfer& transfer, const StageOutPlan& plan) {
+  for (const Transfer& planned : plan.transfers) {
+    if (planned.replaced_directory.empty() ||
+        !are_directories_nested(transfer.archive_directory, planned.archive_directory))
+      continue;
+    const auto suffix = find_relative_path(transfer.archive_directory, planned.archive_directory);
+    transfer.replaced_directory =
+        suffix ? join_path(planned.replaced_directory, *suffix)
+               : get_replaced_directory(transfer.archive_directory, plan.policy.job_label);
+    transfer.inputs = planned.inputs;
+  }
+}
+
+Result<std::string> keep_replaced_result(Archive& archive, const std::string& archive_directory,
+                                         const std::string& path,
+                                         const std::string& replaced_directory,
+                                         std::string_view cause) {
+  const std::string kept_path =
+      join_path(replaced_directory, strip_directory(path, archive_directory));
+  ASSIGN_OR_RETURN(const auto kept, find_entry(archive, kept_path));
+  if (!kept) {
+    ASSIGN_OR_RETURN(const auto existing, find_entry(archive, path));
+    if (!existing || existing->type != EntryType::kRegular || existing->size == 0) return "";
+    RETURN_IF_ERROR(create_root_directory(archive, replaced_directory, S_IRWXU));
+    RETURN_IF_ERROR(create_ancestors(archive, kept_path));
+    RETURN_IF_ERROR(archive.rename_file(path, kept_path));
+    RETURN_IF_ERROR(archive.sync_directory(get_parent_path(kept_path), {}));
+  }
+  return fmt::format("{}; its earlier contents are in {:?}", cause, kept_path);
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,376 @@
+#include "staging/report/carried_report.h"
+
+#include <filesystem>
+#include <map>
+#include <ranges>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "staging/archive/archive_files.h"
+#include "staging/archive/path_aliases.h"
+#include "staging/archive/posix_archive.h"
+#include "staging/archive/temporary_name.h"
+#include "staging/checkpoint/checkpoint_commit.h"
+#include "staging/precopy/precopy_recovery.h"
+#include "staging/report/report_reader.h"
+#include "staging/transfer/path_set.h"
+#include "staging/transfer/paths.h"
+#include "staging/transfer/progress.h"
+
+namespace mayfly {
+namespace {
+
+/// Of the file that identifies the reports which precede the carried lines.
+constexpr const char* kCarriedIndexSuffix = "-index";
+/// Of its lines with the `AttemptIds`.
+constexpr std::string_view kOwnerPrefix = "owner ";
+constexpr size_t kMaxNamedResultCount = 16;
+
+std::optional<std::string> find_carried_path(const std::string& report_path) {
+  const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
+  return file ? std::optional(*file + ".carried") : std::nullopt;
+}
+
+std::string get_result_list_path(const std::string& control_directory) {
+  return join_path(control_directory, "results.jsonl");
+}
+
+std::string get_file_path(const ReportLine& line) {
+  return join_path(line.archive_directory, line.record.path);
+}
+
+bool is_withheld_result(const ReportLine& line) {
+  return line.record.warning == staging::kWithheldResultWarning;
+}
+
+/// Returns whether `path` precedes the withheld result of `line`. So does an unchanged input, which
+/// gets a line in each attempt.
+bool precedes_withheld_result(const std::string& path, const ReportLine& line) {
+  if (!is_withheld_result(line)) return false;
+  const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(path);
+  if (!file) return file.get_code() != ENOENT;
+  const Result<ArchiveAttributes> copy = get_posix_archive().get_attributes(get_file_path(line));
+  return !copy || file->preserved.mtime_ns < copy->preserved.mtime_ns;
+}
+
+/// A failed line leaves the archive's file, and thus its earlier line, as it was. The line of an
+/// unpublished precopy precedes that of its own attempt's file, and a later attempt's replaces it.
+void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
+                            const LineHandler& on_line) {
+  if (line.record.error || !known_paths.add_path(line)) return;
+  if (is_withheld_result(line) &&
+      get_posix_archive().get_attributes(get_file_path(line)).get_code() == ENOENT)
+    return;
+  if (const auto final_path = staging::find_unpublished_path(line.record.path)) {
+    const std::string path = join_path(line.archive_directory, *final_path);
+    if (known_paths.contains_path(path) && !precedes_withheld_result(path, line)) return;
+  }
+  on_line({line.archive_directory, line.record});
+}
+
+Status read_new_verified_lines(const std::string& path, PathSet& known_paths,
+                               const LineHandler& on_line) {
+  for (ReportReader reader(path);;) {
+    ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
+    if (!line) return {};
+    pass_new_verified_line(*line, known_paths, on_line);
+  }
+}
+
+/// Adds the paths that match the shell pattern `prefix`*`suffix` to `paths`.
+Status add_matching_paths(const std::filesystem::path& prefix, std::string_view suffix,
+                          std::vector<std::string>& paths) {
+  const std::filesystem::path directory = prefix.parent_path() / ".";
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with(prefix.filename().native()) && name.ends_with(suffix)) {
+      paths.push_back(entry->path());
+    }
+  }
+  return error ? make_system_error(error.value(), "cannot list " + directory.string()) : Status();
+}
+
+/// Returns the recovered and the unfinished reports beside `report_path`, newest first, and then
+/// `finished_path` if it exists.
+Result<std::vector<std::string>> list_reports(const std::string& report_path,
+                                              const std::string& finished_path) {
+  const std::string file = find_replaceable_path(report_path).value_or(report_path);
+  std::vector<std::string> paths;
+  RETURN_IF_ERROR(add_matching_paths(file + ".unfinished", "", paths));
+  std::ranges::sort(paths, {},
+                    [](const std::string& path) { return std::pair(path.size(), path); });
+  RETURN_IF_ERROR(add_matching_paths(report_path + ".mayfly-", "-recovered.jsonl", paths));
+  std::ranges::reverse(paths);
+  std::error_code error;
+  if (std::filesystem::is_regular_file(finished_path, error)) paths.push_back(finished_path);
+  return paths;
+}
+
+Result<std::string> compute_report_id(const std::string& path) {
+  Archive& archive = get_posix_archive();
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(path));
+  ASSIGN_OR_RETURN(const uint64_t checksum, staging::read_checksum(archive, path, attributes));
+  return fmt::format("{:016x}", staging::hash_name(get_last_component(path), checksum));
+}
+
+std::string format_owner(uint64_t owner_id) {
+  return fmt::format("{}{:016x}", kOwnerPrefix, owner_id);
+}
+
+/// Records that the reports which exist now precede the attempt with the carried lines `path`.
+Status record_earlier_reports(const std::string& report_path, const std::string& path,
+                              AttemptIds ids) {
+  const std::string previous_path = std::filesystem::path(path).replace_extension(".previous");
+  ASSIGN_OR_RETURN(const std::vector<std::string> reports,
+                   list_reports(report_path, previous_path));
+  std::string lines = fmt::format("{}\n{}\n", format_owner(ids.current), format_owner(ids.earlier));
+  for (const std::string& report : reports) {
+    // A report that cannot be read cannot be carried either.
+    if (const Result<std::string> id = compute_report_id(report)) lines += *id + '\n';
+  }
+  return staging::replace_text(get_posix_archive(), path + kCarriedIndexSuffix, lines);
+}
+
+/// Version 0.1.0 wrote no index. Returns the `reports` that are no older than `carried_path`.
+std::vector<std::string> select_by_mtime(const std::vector<std::string>& reports,
+                                         const std::string& carried_path) {
+  std::error_code error;
+  const auto start_time = std::filesystem::last_write_time(carried_path, error);
+  std::multimap<std::filesystem::file_time_type, std::string, std::greater<>> sources_by_time;
+  for (const std::string& report : reports) {
+    const auto time = std::filesystem::last_write_time(report, error);
+    if (!error && time >= start_time) sources_by_time.emplace(time, report);
+  }
+  const auto sources = std::views::values(sources_by_time);
+  return {sources.begin(), sources.end()};
+}
+
+/// Returns the reports of the attempts with `report_path`, newest first: those that have followed
+/// its carried lines, and then those. Without carried lines the last attempt has succeeded,
+/// and its report has all lines. With `is_reused`, this job has set that report aside.
+Result<std::vector<std::string>> find_sources(const std::string& report_path, bool is_reused) {
+  const std::string file = find_replaceable_path(report_path).value_or(report_path);
+  const std::string carried_path = file + ".carried";
+  const std::string finished_path = is_reused ? file + ".previous" : file;
+  std::vector<std::string> sources;
+  std::error_code error;
+  if (!std::filesystem::exists(carried_path, error) && !error) {
+    if (std::filesystem::is_regular_file(finished_path, error)) sources.push_back(finished_path);
+    return sources;
+  }
+  ASSIGN_OR_RETURN(sources, list_reports(report_path, finished_path));
+  absl::flat_hash_set<std::string> earlier_ids;
+  const Status status = staging::read_lines(get_posix_archive(), carried_path + kCarriedIndexSuffix,
+                                            [&](std::string_view id) {
+                                              earlier_ids.emplace(id);
+                                              return Status();
+                                            });
+  RETURN_IF_ERROR(staging::ignore_error(status, ENOENT));
+  if (!status) sources = select_by_mtime(sources, carried_path);
+  std::erase_if(sources, [&](const std::string& report) {
+    const Result<std::string> id = compute_report_id(report);
+    return id ? earlier_ids.contains(*id) : id.get_code() == EACCES;
+  });
+  sources.push_back(carried_path);
+  return sources;
+}
+
+/// As `find_sources`, for the attempt `job_id`, or 0. Another job may have used `report_path`
+/// since.
+Result<std::vector<std::string>> find_attempt_reports(const std::string& report_path,
+                                                      uint64_t job_id, bool is_reused) {
+  if (!find_carried_path(report_path)) return std::vector<std::string>();
+  if (job_id == 0 || has_own_carried_lines(report_path, job_id))
+    return find_sources(report_path, is_reused);
+  const bool has_other_job_failed = has_carried_lines(report_path);
+  ASSIGN_OR_RETURN(std::vector<std::string> sources, has_other_job_failed
+                                                         ? list_earlier_reports(report_path)
+                                                         : find_sources(report_path, is_reused));
+  std::erase_if(sources, [&](const std::string& source) {
+    const auto line = ReportReader(source).read_line();
+    if (!line || !*line) return has_other_job_failed;
+    return !(*line)->job_label.ends_with(make_label_suffix(job_id));
+  });
+  return sources;
+}
+
+Status write_carried_lines(const std::string& path, const std::vector<std::string>& sources) {
+  remove_abandoned_report_files(path);
+  return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
+    PathSet known_paths;
+    for (const std::string& source : sources) {
+      RETURN_IF_ERROR(read_new_verified_lines(source, known_paths, on_line));
+    }
+    return {};
+  });
+}
+
+}  // namespace
+
+Status update_result_list(const std::string& control_directory, const LineSource& lines) {
+  const std::string path = get_result_list_path(control_directory);
+  ASSIGN_OR_RETURN(const auto directory,
+                   staging::find_entry(get_posix_archive(), control_directory));
+  if (!directory) return {};
+  ASSIGN_OR_RETURN(const auto list, staging::find_entry(get_posix_archive(), path));
+  return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
+    PathSet known_paths;
+    RETURN_IF_ERROR(
+        lines([&](const ReportLine& line) { pass_new_verified_line(line, known_paths, on_line); }));
+    return list ? read_new_verified_lines(path, known_paths, on_line) : Status();
+  });
+}
+
+Status read_result_list(const std::string& control_directory, const LineHandler& on_line) {
+  if (!has_result_list(control_directory)) return {};
+  PathSet known_paths;
+  return read_new_verified_lines(get_result_list_path(control_directory), known_paths, on_line);
+}
+
+bool has_result_list(const std::string& control_directory) {
+  const std::string path = get_result_list_path(control_directory);
+  return get_posix_archive().get_attributes(path).get_code() != ENOENT;
+}
+
+Status remove_result_list(const std::string& control_directory) {
+  return staging::ignore_error(
+      get_posix_archive().unlink_file(get_result_list_path(control_directory)), ENOENT);
+}
+
+std::string make_label_suffix(uint64_t job_id) {
+  return fmt::format("-{:04x}", static_cast<uint16_t>(job_id >> 16));
+}
+
+Status reset_carried_lines(const std::string& report_path, AttemptIds ids) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  if (!path) return {};
+  RETURN_IF_ERROR(record_earlier_reports(report_path, *path, ids));
+  return write_carried_lines(*path, {});
+}
+
+Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
+                            AttemptIds ids, const std::string& control_directory) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  if (!path) return {};
+  ASSIGN_OR_RETURN(std::vector<std::string> sources,
+                   find_attempt_reports(earlier_path, ids.earlier,
+                                        resolve_path(earlier_path) == resolve_path(report_path)));
+  const bool has_previous_reports = !sources.empty();
+  // The reports may have moved together with the checkpoint.
+  if (sources.empty() && has_own_carried_lines(report_path, ids.earlier)) {
+    ASSIGN_OR_RETURN(sources, find_sources(report_path, true));
+  }
+  // The reports of the previous attempt are at least as new as the list, whose update may fail.
+  if (has_result_list(control_directory)) {
+    sources.insert(has_previous_reports ? sources.end() : sources.begin(),
+                   get_result_list_path(control_directory));
+  }
+  RETURN_IF_ERROR(write_carried_lines(*path, sources));
+  return record_earlier_reports(report_path, *path, ids);
+}
+
+Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path) {
+  const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
+  if (!file) return std::vector<std::string>();
+  return list_reports(report_path, *file + ".previous");
+}
+
+bool has_carried_lines(const std::string& report_path) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  std::error_code error;
+  return path && std::filesystem::exists(*path, error);
+}
+
+bool has_own_carried_lines(const std::string& report_path, uint64_t owner_id) {
+  if (!has_carried_lines(report_path)) return false;
+  // Earlier releases wrote no index, or one without owners.
+  bool has_owner = false;
+  bool is_own = owner_id == 0;
+  const Status status = staging::read_lines(get_posix_archive(),
+                                            *find_carried_path(report_path) + kCarriedIndexSuffix,
+                                            [&](std::string_view line) {
+                                              has_owner |= line.starts_with(kOwnerPrefix);
+                                              is_own |= line == format_owner(owner_id);
+                                              return Status();
+                                            });
+  return is_own || !has_owner || !status;
+}
+
+Status prune_result_list(const std::string& control_directory) {
+  const std::string path = get_result_list_path(control_directory);
+  const Status status = write_report_files({path}, [&](const LineHandler& on_line) {
+    PathSet known_paths;
+    return read_new_verified_lines(path, known_paths, [&](const ReportLine& line) {
+      if (get_posix_archive().get_attributes(get_file_path(line)).get_code() != ENOENT)
+        on_line(line);
+    });
+  });
+  // A full archive must not prevent the job.
+  return staging::ignore_error(staging::ignore_error(status, ENOSPC), EDQUOT);
+}
+
+Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers) {
+  auto checkpoints = std::views::filter(transfers, &Transfer::is_checkpoint);
+  for (const Transfer& checkpoint : checkpoints) {
+    const staging::CheckpointDirectory directory(checkpoint.archive_directory, 0);
+    ASSIGN_OR_RETURN(const auto manifest, directory.load_manifest(get_posix_archive()));
+    if (!manifest || (!manifest->entries.empty() && !manifest->is_emptied)) return {};
+  }
+  for (const Transfer& checkpoint : checkpoints) {
+    RETURN_IF_ERROR(remove_result_list(checkpoint.precopy_directory));
+  }
+  return {};
+}
+
+Status remove_carried_lines(const std::string& report_path) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  std::error_code error;
+  if (!path || !std::filesystem::exists(*path, error)) return {};
+  std::filesystem::remove(*path, error);
+  if (!error) std::filesystem::remove(*path + kCarriedIndexSuffix, error);
+  return error ? make_system_error(error.value(), fmt::format("cannot remove {:?}", *path))
+               : Status();
+}
+
+Status read_with_carried_lines(const std::string& report_path, const std::string& control_directory,
+                               const LineSource& lines, const LineHandler& on_line) {
+  std::optional<std::string> path = find_carried_path(report_path);
+  if (!path && !control_directory.empty()) path = get_result_list_path(control_directory);
+  std::error_code error;
+  if (!path || std::filesystem::file_size(*path, error) == 0 || error.value() == ENOENT) {
+    return lines(on_line);
+  }
+  PathSet known_paths;
+  RETURN_IF_ERROR(lines([&](const ReportLine& line) {
+    known_paths.add_path(line);
+    on_line(line);
+  }));
+  // The job's own lines are kept in any case.
+  if (const Status status = read_new_verified_lines(*path, known_paths, on_line); !status) {
+    on_line({get_parent_path(*path), make_failed_record(std::string(get_last_component(*path)),
+                                                        EntryType::kRegular, status.get_error())});
+  }
+  return {};
+}
+
+Status check_withheld_results(const std::string& report_path, const std::string& control_directory,
+                              const LineSource& lines, absl::FunctionRef<void()> on_progress) {
+  std::vector<std::string> paths;
+  size_t result_count = 0;
+  RETURN_IF_ERROR(
+      read_with_carried_lines(report_path, control_directory, lines, [&](const ReportLine& line) {
+        on_progress();
+        if (is_withheld_result(line) && ++result_count <= kMaxNamedResultCount)
+          paths.push_back(get_file_path(line));
+      }));
+  if (result_count == 0) return {};
+  return make_error(kFileNotClosed,
+                    "the archive lacks {} that an earlier attempt may have closed; move each "
+                    "complete copy to its name, and delete the others: {:?}{}",
+                    format_count(result_count, "result"), fmt::join(paths, ", "),
+                    result_count == paths.size() ? "" : ", ...");
+}
+
+}  // namespace mayfly

@@ -1,0 +1,73 @@
+#pragma once
+
+// A job that resumes from a checkpoint does not write the results of its earlier attempts again, so
+// its report has to carry their lines. From the first attempt until one succeeds, those lines are
+// in REPORT.carried. All functions block, and do nothing if `report_path` is empty or a stream.
+
+#include <absl/functional/function_ref.h>
+
+#include "staging/report/report_writer.h"
+
+namespace mayfly {
+
+/// Adds the verified files of `lines` to the *result list* in `control_directory` of a checkpoint,
+/// if that directory exists. The list has the lines of all attempts, also if their reports are
+/// gone.
+Status update_result_list(const std::string& control_directory, const LineSource& lines);
+
+/// Passes on the lines of the result list, if there is one.
+Status read_result_list(const std::string& control_directory, const LineHandler& on_line);
+
+bool has_result_list(const std::string& control_directory);
+Status remove_result_list(const std::string& control_directory);
+
+/// Returns the end of the label of the job `job_id`, which with a checkpoint is its `drain_id`.
+std::string make_label_suffix(uint64_t job_id);
+
+/// Removes the lines of the files that no longer exist from the result list.
+Status prune_result_list(const std::string& control_directory);
+
+/// Ends a successful job. If none of the checkpoints among `transfers` has progress to restore, the
+/// next job is no attempt of this one, and their result lists are removed.
+Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers);
+
+/// The `StageOutPlan::drain_id` of an attempt, and that of the one before it, or 0. One of them is
+/// the owner of the checkpoint's manifest when the next attempt begins.
+struct AttemptIds {
+  uint64_t current = 0;
+  uint64_t earlier = 0;
+};
+
+/// Begins the first attempt of a job with a checkpoint, which carries nothing.
+Status reset_carried_lines(const std::string& report_path, AttemptIds ids);
+
+/// Begins a later attempt: adds the result list of `control_directory`, and the verified files
+/// of the reports that the previous attempt and its recovery have left at and beside
+/// `earlier_path`, its own report path. If that is unknown and thus empty, `report_path` stands for
+/// it, unless a job has succeeded there.
+Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
+                            AttemptIds ids, const std::string& control_directory);
+
+/// Returns the reports that earlier jobs and recoveries have left beside `report_path`.
+Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path);
+
+/// Returns whether the last job with this report has left carried lines, as a failed attempt does.
+bool has_carried_lines(const std::string& report_path);
+
+/// As `has_carried_lines`, unless they are known to belong to another checkpoint than the one whose
+/// manifest has `owner_id`, which is 0 if it is unknown.
+bool has_own_carried_lines(const std::string& report_path, uint64_t owner_id);
+
+Status remove_carried_lines(const std::string& report_path);
+
+/// Passes on `lines`, and then the carried lines for all other paths. If `report_path` is empty or
+/// a stream, they are the result list of `control_directory`, unless that is empty too.
+Status read_with_carried_lines(const std::string& report_path, const std::string& control_directory,
+                               const LineSource& lines, const LineHandler& on_line);
+
+/// Fails with kFileNotClosed if those carried lines have a result that a restart has set aside
+/// although it may have been closed, and whose copy the user has neither moved nor deleted.
+Status check_withheld_results(const std::string& report_path, const std::string& control_directory,
+                              const LineSource& lines, absl::FunctionRef<void()> on_progress);
+
+}  // namespace mayfly

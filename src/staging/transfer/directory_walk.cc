@@ -1,0 +1,320 @@
+#include "staging/transfer/directory_walk.h"
+
+#include <climits>
+
+#include "base/task_group.h"
+#include "staging/archive/temporary_name.h"
+#include "staging/checkpoint/control_links.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// A pass only looks at most of its files, so the cost of a call would dominate.
+constexpr size_t kMaxPassBatchSize = 8 * kMaxBatchSize;
+
+using PathList = std::vector<std::string>;
+
+bool is_everything(const PathList& paths) { return paths.size() == 1 && paths.front().empty(); }
+
+/// Returns each first component of `paths`, with the remainders of the paths that start with it.
+std::vector<std::pair<std::string, PathList>> group_by_first_component(const PathList& paths) {
+  std::map<std::string, PathList> groups;
+  for (const std::string& path : paths) {
+    const size_t slash_index = path.find('/');
+    groups[path.substr(0, slash_index)].push_back(
+        slash_index == std::string::npos ? "" : path.substr(slash_index + 1));
+  }
+  return {std::move_iterator(groups.begin()), std::move_iterator(groups.end())};
+}
+
+class DirectoryWalk {
+ public:
+  DirectoryWalk(WorkerContext& context, Attempt& attempt, Copier& copier, const DirectoryWork& work)
+      : context_(context),
+        attempt_(attempt),
+        copier_(copier),
+        path_(work.path),
+        selected_paths_(work.selected_paths),
+        mode_(attempt.get_job().mode),
+        directory_(copier.create_directory_copier(work)),
+        destination_status_(work.destination_status),
+        batches_(context.environment.executor),
+        subdirectories_(context.environment.executor) {}
+
+  Task<Result<Totals>> run_walk() {
+    const Status listing_status = co_await distribute_entries();
+    // The members of both groups fail only by cancellation, which `confirm_lease` reports.
+    std::ignore = co_await batches_.join();
+    std::ignore = co_await subdirectories_.join();
+    CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+    if (has_destination_) destination_status_ = co_await finish_destination(listing_status.is_ok());
+    if (!has_report() && !listing_status && is_missing(listing_status)) co_return totals_;
+    FileRecord record{.path = path_, .type = EntryType::kDirectory};
+    if (!listing_status) {
+      // A subdirectory that has been renamed is a change of the tree, which is then walked again.
+      ++(!path_.empty() && is_missing(listing_status) ? totals_.tree_digest
+                                                      : totals_.unlisted_directory_count);
+      record = make_unlisted_record(path_, listing_status.get_error().to_string());
+    } else if (!destination_status_) {
+      record = make_failed_record(path_, EntryType::kDirectory, destination_status_.get_error());
+    }
+    if (record.error) {
+      // A directory that is still in the store may have some.
+      if (listing_status.get_code() != ENOENT) ++totals_.kept_precopy_count;
+      CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
+    }
+    co_return totals_;
+  }
+
+ private:
+  bool has_report() const { return attempt_.get_job().has_report(); }
+
+  /// COMMAND may not have created a directory yet, or may have just removed it.
+  bool is_missing(const Status& listing_status) const {
+    const int code = listing_status.get_code();
+    return mode_ != JobMode::kMeasure && (code == ENOENT || code == ESTALE || code == ENOTDIR);
+  }
+
+  /// If only new copies have failed, the remaining precopies are outdated, and may take the space
+  /// that those need. Only a failed COMMAND or the commit of a checkpoint has a use for them.
+  Task<bool> may_discard_outdated_precopies() const {
+    const Transfer& transfer = attempt_.get_job().transfer;
+    if (mode_ != JobMode::kCopy || transfer.precopy_directory.empty() ||
+        !transfer.accepts_unconfirmed_closes || has_other_failure_ ||
+        totals_.kept_precopy_count != 0 || totals_.open_file_count != 0) {
+      co_return false;
+    }
+    const auto checkpoints = co_await attempt_.call_archive(
+        [&](Archive& archive) { return read_control_links(archive, transfer.precopy_directory); });
+    co_return checkpoints && checkpoints->empty();
+  }
+
+  Task<Status> finish_destination(bool is_listed) {
+    bool needs_precopies = totals_.failure_count != 0;
+    if (needs_precopies) needs_precopies = !co_await may_discard_outdated_precopies();
+    const Result<uint64_t> kept_count = co_await directory_->finish_precopies(
+        is_listed && !needs_precopies && is_everything(selected_paths_));
+    CO_RETURN_IF_ERROR(co_await directory_->finish_destination());
+    CO_RETURN_IF_ERROR(kept_count);
+    totals_.kept_precopy_count += *kept_count;
+    co_return {};
+  }
+
+  Task<Status> distribute_entries() {
+    if (path_.size() >= PATH_MAX) co_return Error{ENAMETOOLONG};
+    CO_RETURN_IF_ERROR(co_await directory_->open_source());
+    if ((mode_ == JobMode::kCopy || mode_ == JobMode::kPrecopy) && destination_status_) {
+      CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+      destination_status_ = co_await directory_->create_destination();
+      has_destination_ = destination_status_.is_ok();
+    }
+    const Status status =
+        co_await (is_everything(selected_paths_) ? list_source() : look_up_selected_entries());
+    co_await send_pending_files();
+    co_return status;
+  }
+
+  Task<Status> list_source() {
+    while (true) {
+      CO_RETURN_IF_ERROR(attempt_.check_active());
+      CO_ASSIGN_OR_RETURN(std::vector<ListedEntry> entries, co_await directory_->read_entries());
+      if (entries.empty()) co_return {};
+      for (ListedEntry& entry : entries) co_await add_entry(std::move(entry), PathList(1));
+    }
+  }
+
+  Task<Status> look_up_selected_entries() {
+    auto groups = group_by_first_component(selected_paths_);
+    CreditPool entry_mutex(1);
+    co_return co_await run_concurrently(
+        groups.size(), context_.concurrency, [&](size_t index) -> Task<Status> {
+          auto& [name, remainders] = groups[index];
+          Result<ListedEntry> entry = co_await directory_->look_up_entry(name);
+          if (entry && entry->type != EntryType::kDirectory && !is_everything(remainders)) {
+            entry = make_error(ENOTDIR, "{:?} is not a directory", join_path(path_, name));
+          }
+          if (!entry)
+            co_return co_await fail_paths(join_path(path_, name), remainders, entry.get_error());
+          const Credit lock = co_await entry_mutex.acquire(1);
+          co_await add_entry(*std::move(entry), std::move(remainders));
+          co_return attempt_.check_active();
+        });
+  }
+
+  Task<Status> fail_paths(std::string directory, const PathList& paths, Error error) {
+    for (const std::string& path : paths) {
+      const FileRecord record =
+          make_failed_record(join_path(directory, path), EntryType::kRegular, error);
+      CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
+    }
+    co_return {};
+  }
+
+  Task<> add_entry(ListedEntry entry, PathList selected_paths) {
+    std::string path = join_path(path_, entry.name);
+    const bool is_directory = entry.type == EntryType::kDirectory;
+    // As in rsync, the filter does not apply to the directories that lead to a selected path.
+    if (is_everything(selected_paths) &&
+        attempt_.get_job().transfer.filter.is_excluded(path, is_directory)) {
+      co_return;
+    }
+    // It holds no data, so the results are complete without it.
+    if (entry.type == EntryType::kOther &&
+        attempt_.get_job().transfer.direction == Direction::kStageOut) {
+      co_return totals_.add_special_files(1, {&path, 1});
+    }
+    totals_.tree_digest += hash_name(path, entry.inode);
+    ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
+    Status name_status;
+    if (has_report() && std::ranges::count(attempt_.get_job().transfer.reserved_paths, path) != 0) {
+      name_status = Error{EEXIST, std::string(kNameConflictMessage)};
+    } else if (has_destination_) {
+      name_status = co_await directory_->claim_name(entry.name);
+    }
+    if (is_directory)
+      co_return co_await start_subdirectory(std::move(path), {entry.inode},
+                                            std::move(selected_paths),
+                                            name_status ? destination_status_ : name_status);
+    if (!name_status) {
+      const FileRecord record = make_failed_record(path, entry.type, name_status.get_error());
+      std::ignore = co_await publish_records(std::vector(1, record));  // Fails only if cancelled.
+      co_return;
+    }
+    if (mode_ != JobMode::kMeasure) pending_files_.push_back(std::move(entry));
+    if (pending_files_.size() >=
+        (attempt_.get_job().is_pass() ? context_.pass_page_size : context_.page_size))
+      co_await send_pending_files();
+  }
+
+  Task<> send_pending_files() {
+    if (pending_files_.empty()) co_return;
+    context_.publisher.add_progress(attempt_, {.found_file_count = pending_files_.size()});
+    const StagingEnvironment& environment = context_.environment;
+    const auto get_shard = [&](const ListedEntry& entry) {
+      // A renamed file's inode and first chunk stay in the shard of its first name.
+      return attempt_.get_job().transfer.direction == Direction::kStageOut
+                 ? get_inode_shard({entry.inode})
+                 : environment.layout.get_entry_shard(directory_->get_store_directory(),
+                                                      entry.name);
+    };
+    for (auto& group : group_by_primary(
+             environment.membership.get_view(), std::exchange(pending_files_, {}),
+             attempt_.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize, get_shard)) {
+      Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(
+          (group.items.size() + 4 * kMaxBatchSize - 1) / (4 * kMaxBatchSize));
+      batches_.spawn(copy_batch(std::move(group), std::move(window_slot)));
+    }
+  }
+
+  Task<Status> copy_batch(PrimaryGroup<ListedEntry> group, Credit /*window_slot*/) {
+    if (!destination_status_) co_return co_await publish_records(make_failed_records(group.items));
+    const auto discard_attempt = [&](AttemptId lost_attempt) -> Task<Status> {
+      co_await directory_->discard_attempt(lost_attempt, group.items);
+      co_return {};
+    };
+    BatchWork work{path_, directory_->get_store_directory(), group.items,
+                   directory_->get_precopy_location().path};
+    CO_ASSIGN_OR_RETURN(WorkResult result,
+                        co_await context_.scheduler.run_work(attempt_, group.shard, std::move(work),
+                                                             discard_attempt));
+    totals_.add_totals(result.totals);
+    co_return co_await publish_records(std::move(result.records));
+  }
+
+  std::vector<FileRecord> make_failed_records(const std::vector<ListedEntry>& entries) const {
+    std::vector<FileRecord> records;
+    records.reserve(entries.size());
+    for (const ListedEntry& entry : entries) {
+      records.push_back(make_failed_record(join_path(path_, entry.name), entry.type,
+                                           destination_status_.get_error()));
+    }
+    return records;
+  }
+
+  Task<Status> publish_records(std::vector<FileRecord> records) {
+    std::vector<ReportEvent> events;
+    for (FileRecord& record : records) {
+      totals_.add_record(record, attempt_.get_job());
+      has_other_failure_ |= record.error && !record.lacks_space;
+      if (record.type == EntryType::kDirectory) {
+        record.filter_digest = attempt_.get_job().transfer.filter.compute_digest();
+      }
+      events.emplace_back(std::move(record));
+    }
+    if (!has_report()) co_return {};
+    co_return co_await context_.publisher.publish_events(attempt_, std::move(events));
+  }
+
+  // Each directory may have one subdirectory in progress whatever the node's count is, because the
+  // others that are counted may be its ancestors.
+  Task<> start_subdirectory(std::string path, FileId directory, PathList selected_paths,
+                            Status destination_status) {
+    while (subdirectory_count_ > 0 && context_.sent_directory_count >= context_.window_size) {
+      co_await subdirectories_.wait_for_capacity(subdirectory_count_);
+    }
+    subdirectories_.spawn(add_subdirectory(
+        {std::move(path), directory_->get_store_directory(), std::move(destination_status),
+         std::move(selected_paths), directory_->get_precopy_location()},
+        directory));
+  }
+
+  Task<Status> add_subdirectory(DirectoryWork work, FileId directory) {
+    ++subdirectory_count_;
+    ++context_.sent_directory_count;
+    const Result<Totals> totals = co_await copy_subdirectory(work, directory);
+    --context_.sent_directory_count;
+    --subdirectory_count_;
+    CO_RETURN_IF_ERROR(totals);
+    has_other_failure_ |= totals->first_failure && !totals->first_failure->lacks_space;
+    totals_.add_totals(*totals);
+    co_return {};
+  }
+
+  Task<Result<Totals>> copy_subdirectory(const DirectoryWork& work, FileId directory) {
+    const auto retract_records = [&](AttemptId) -> Task<Status> {
+      if (!has_report()) co_return {};
+      co_return co_await context_.publisher.publish_events(
+          attempt_, std::vector<ReportEvent>(1, Retraction{work.path}));
+    };
+    const StagingEnvironment& environment = context_.environment;
+    // The directory's primary remembers its precopy location from pass to pass.
+    const ShardId shard = attempt_.get_job().transfer.direction == Direction::kStageOut
+                              ? get_inode_shard(directory)
+                              : ShardId{static_cast<uint32_t>(environment.executor.get_random() %
+                                                              environment.layout.shard_count)};
+    const auto result =
+        co_await context_.scheduler.run_work(attempt_, shard, work, retract_records);
+    if (result) co_return result->totals;
+    if (result.get_code() != EBUSY) co_return result.get_error();
+    // Refused subdirectories are walked here, one at a time, so memory grows only with the depth.
+    const Credit lock = co_await local_walk_mutex_.acquire(1);
+    co_return co_await walk_directory(context_, attempt_, copier_, work);
+  }
+
+  WorkerContext& context_;
+  Attempt& attempt_;
+  Copier& copier_;
+  const std::string& path_;
+  const PathList& selected_paths_;
+  const JobMode mode_;
+  const std::unique_ptr<DirectoryCopier> directory_;
+  Status destination_status_;
+  bool has_destination_ = false;
+  bool has_other_failure_ = false;  ///< One without `FileRecord::lacks_space`.
+  std::vector<ListedEntry> pending_files_;
+  TaskGroup batches_;
+  TaskGroup subdirectories_;
+  size_t subdirectory_count_ = 0;
+  CreditPool local_walk_mutex_{1};
+  Totals totals_;
+};
+
+}  // namespace
+
+Task<Result<Totals>> walk_directory(WorkerContext& context, Attempt& attempt, Copier& copier,
+                                    const DirectoryWork& work) {
+  DirectoryWalk walk(context, attempt, copier, work);
+  co_return co_await walk.run_walk();
+}
+
+}  // namespace mayfly::staging

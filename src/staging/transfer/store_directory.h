@@ -1,0 +1,48 @@
+#pragma once
+
+#include "staging/transfer/copier.h"
+
+namespace mayfly::staging {
+
+EntryType get_entry_type(FileType type);
+
+/// The steps of a `DirectoryWork` that read a directory of the store. By itself it writes nothing.
+class StoreDirectory : public DirectoryCopier {
+ public:
+  /// The arguments must outlive the object.
+  StoreDirectory(FileSystem& file_system, const Attempt& attempt, const DirectoryWork& work)
+      : attempt_(attempt), work_(work), file_system_(file_system) {}
+
+  Task<Status> open_source() override;
+  Task<Status> create_destination() override { co_return {}; }
+  FileId get_store_directory() const override { return cursor_.directory; }
+  Task<Result<std::vector<ListedEntry>>> read_entries() override;
+  Task<Result<ListedEntry>> look_up_entry(const std::string& name) override;
+  Task<> discard_attempt(AttemptId, const std::vector<ListedEntry>&) override { co_return; }
+  Task<Status> finish_destination() override { co_return {}; }
+
+ protected:
+  const Attempt& get_attempt() const { return attempt_; }
+  const DirectoryWork& get_work() const { return work_; }
+  PreservedAttributes get_attributes() const { return attributes_; }
+
+  /// Returns the hidden name of the directory's copy while it has precopies but does not exist in
+  /// the archive. A move or a change of the mode changes that name, because the copy's group, ACL
+  /// and layout were fixed when it was created.
+  std::string get_hidden_name() const;
+
+ private:
+  Task<Result<Attributes>> look_up_source();
+  Task<Result<std::vector<DirectoryEntry>>> read_source_page();
+
+  const Attempt& attempt_;
+  const DirectoryWork& work_;
+  FileSystem& file_system_;
+  /// Each file is copied by its primary, so a listing node by node would leave most nodes idle.
+  DirectoryCursor cursor_{.interleaves_nodes = attempt_.get_job().mode != JobMode::kMeasure};
+  std::optional<DirectoryEntry> source_file_;  ///< If set, it counts as the only entry.
+  bool is_source_file_listed_ = false;
+  PreservedAttributes attributes_;
+};
+
+}  // namespace mayfly::staging

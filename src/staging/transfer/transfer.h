@@ -1,0 +1,123 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "staging/archive/archive_mount.h"
+#include "staging/transfer/path_filter.h"
+
+namespace mayfly {
+
+enum class Direction : uint8_t { kStageIn, kStageOut };
+
+/// The normalized paths of a stage-in.
+struct StagedInput {
+  std::string archive_directory;
+  std::string store_path;
+  bool is_of_earlier_attempt = false;  ///< The job itself does not have this input.
+};
+
+/// Makes a stage-out record the files that it publishes in `directory`, which is or lies within the
+/// archive directory of a job's stage-out. See staging/precopy/publication_journal.h.
+struct PublicationScope {
+  std::string directory;          ///< Spelled like the archive directory of the recording transfer.
+  std::string relative_path;      ///< Of `directory`, within the job's archive directory.
+  std::string precopy_directory;  ///< Of the job's stage-out.
+};
+
+/// A request to copy the contents of one directory into another, which is created if necessary.
+struct Transfer {
+  Direction direction = Direction::kStageIn;
+  std::string archive_directory;
+  std::string store_path;  ///< Relative to the store's root, with or without a leading slash.
+  PathFilter filter;
+  bool computes_sha256 = false;  ///< For stage-out only.
+  /// The control directory (see staging/precopy/hidden_names.h) of a stage-out that has precopies,
+  /// or of a checkpoint; or empty.
+  std::string precopy_directory;
+  /// If set, a node calls the archive only while it has this file system.
+  std::optional<ArchiveMount> mount;
+  /// Also copies files that are open or changing.
+  bool is_partial = false;
+  /// Uses threads and buffers that a hung archive cannot occupy, and no `ArchiveLimits`.
+  bool is_fallback = false;
+  /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
+  bool is_checkpoint = false;
+  PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
+  /// A stage-out publishes a file with `WriteInterruption::kTerminated`, with a warning.
+  bool accepts_unconfirmed_closes = true;
+  /// These two are set for the stage-outs of a resumed job. See staging/precopy/replaced_results.h.
+  std::string replaced_directory;
+  std::vector<StagedInput> inputs;
+  /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
+  /// fails the files that have them.
+  std::vector<std::string> reserved_paths;
+  /// A stage-out fails the files whose names exist, because an import may still need those.
+  bool keeps_existing_files = false;
+  std::vector<std::string> store_mounts;  ///< See `relocate_symlink_target`.
+  /// Is set for the stage-outs of a job with a checkpoint. A renamed directory gets new precopies,
+  /// because a commit may need the old ones under their names.
+  bool has_committed_precopies = false;
+  uint64_t input_digest = 0;             ///< Of a checkpoint. See `compute_input_digest`.
+  bool is_last_commit_outdated = false;  ///< A checkpoint's final state has not been committed.
+  std::vector<PublicationScope> publication_scopes;
+
+  bool is_valid() const { return direction <= Direction::kStageOut; }
+};
+
+/// The files that describe the outcome of transfers. An empty path stands for no file.
+struct ReportPaths {
+  std::string report;
+  std::string checksum_list;  ///< In the format of `sha256sum`.
+};
+
+/// The directory below a stage-out's archive directory that has the partial files of all jobs.
+inline constexpr std::string_view kPartialDirectoryName = ".mayfly-partial";
+
+/// What the final stage-out does with files that cannot get their final names.
+struct StageOutPolicy {
+  /// How long the archive may fail, or make no progress.
+  int64_t archive_timeout_ns = Duration(15min).count();
+  std::string fallback_directory;  ///< Absolute, or empty.
+  std::optional<ArchiveMount> fallback_mount;
+  std::optional<ArchiveMount> report_mount;  ///< Set if the report lies on the mount of a transfer.
+  std::string job_label = "job";             ///< Names the job's partial and fallback directories.
+};
+
+/// How COMMAND has ended, if it has not succeeded.
+struct CommandEnding {
+  /// Of the first termination signal, on the owner's steady clock. The drain converts it to its
+  /// own.
+  std::optional<int64_t> signal_time_ns;
+  bool has_exited = false;  ///< It has called `exit`, with any code.
+
+  void record_signal(int64_t time_ns) {
+    signal_time_ns = std::min(signal_time_ns.value_or(time_ns), time_ns);
+  }
+
+  /// Returns whether the program chose to end after a write at `time_ns`: it wrote in a termination
+  /// handler, or exited without any signal.
+  bool is_voluntary_after(int64_t time_ns) const {
+    return signal_time_ns ? time_ns > *signal_time_ns : has_exited;
+  }
+};
+
+/// What the daemons do if the process that owns the store disappears.
+struct StageOutPlan {
+  std::vector<Transfer> transfers;
+  ReportPaths report_paths;
+  uint64_t drain_id = 0;  ///< Random, or 0 without a drain. Checkpoint manifests have it.
+  StageOutPolicy policy;
+  std::string unfinished_cause;  ///< Why the report must not verify; empty once COMMAND succeeded.
+  int64_t end_time_ns =
+      0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
+  CommandEnding command_ending;
+  std::optional<int64_t> send_time_ns;          ///< Of the heartbeat, on the owner's steady clock.
+  std::string scheduler_job_id;                 ///< See `LockOwner`.
+  std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.
+};
+
+}  // namespace mayfly

@@ -1,0 +1,169 @@
+#include "staging/transfer/worker.h"
+
+#include "base/task_group.h"
+#include "staging/checkpoint/snapshot_copier.h"
+#include "staging/precopy/evicted_precopies.h"
+#include "staging/precopy/precopy.h"
+#include "staging/stage_in/stage_in.h"
+#include "staging/stage_out/stage_out.h"
+#include "staging/transfer/directory_walk.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// Decides whether, and after which delay, the failed copy of a file is tried again.
+class RetryPolicy {
+ public:
+  std::optional<Duration> get_next_delay(int error_code) {
+    if (error_code == kConflict || error_code == kFileNotClosed) {
+      // The delays add up to 1.55 s, which covers the asynchronous release of a FUSE handle.
+      if (conflict_delay_ > kMaxConflictDelay) return std::nullopt;
+      return std::exchange(conflict_delay_, 2 * conflict_delay_);
+    }
+    size_t& remaining_count = error_code == kOutcomeUnknown ? node_loss_retries_ : other_retries_;
+    if (remaining_count == 0) return std::nullopt;
+    --remaining_count;
+    return Duration::zero();
+  }
+
+ private:
+  static constexpr Duration kMaxConflictDelay = 800ms;
+
+  Duration conflict_delay_ = 50ms;
+  size_t node_loss_retries_ = 16;
+  size_t other_retries_ = 1;
+};
+
+}  // namespace
+
+Worker::Worker(const StagingEnvironment& environment)
+    : context_(environment,
+               [this](Attempt& attempt, const Work& work) { return run_work(attempt, work); }) {}
+
+Task<Result<Totals>> Worker::walk_root_directory(Attempt& attempt,
+                                                 std::vector<std::string> selected_paths) {
+  const Work work =
+      DirectoryWork{.store_parent = kRootDirectory, .selected_paths = std::move(selected_paths)};
+  CO_ASSIGN_OR_RETURN(const WorkResult result, co_await run_work(attempt, work));
+  co_return result.totals;
+}
+
+std::shared_ptr<FileSystem> Worker::get_fenced_file_system(LeaseId lease) {
+  if (!fenced_file_system_ || fenced_lease_ != lease) {
+    fenced_lease_ = lease;
+    fenced_file_system_ = context_.environment.create_fenced_file_system(lease);
+  }
+  return fenced_file_system_;
+}
+
+std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt, FileSystem& file_system) {
+  const Job& job = attempt.get_job();
+  if (job.transfer.direction == Direction::kStageIn) {
+    return create_stage_in_copier(context_, attempt, file_system);
+  }
+  return job.is_pass() ? create_precopier(context_, attempt, file_system)
+                       : create_stage_out_copier(context_, attempt, file_system);
+}
+
+Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
+  CO_RETURN_IF_ERROR(attempt.check_active());
+  // Another host may have replaced a directory just before the job began.
+  if (std::exchange(last_job_, attempt.get_job().id) != attempt.get_job().id)
+    context_.environment.archive.discard_cached_names();
+  const std::shared_ptr<FileSystem> file_system = get_fenced_file_system(attempt.get_lease());
+  const std::unique_ptr<Copier> copier = create_copier(attempt, *file_system);
+  WorkResult result;
+  if (const auto* directory = std::get_if<DirectoryWork>(&work)) {
+    CO_ASSIGN_OR_RETURN(result.totals,
+                        co_await walk_directory(context_, attempt, *copier, *directory));
+  } else if (const auto* batch = std::get_if<BatchWork>(&work)) {
+    if (attempt.get_job().is_pass()) {
+      result.totals = co_await precopy_batch(attempt, *file_system, *copier, *batch);
+    } else {
+      result.records = co_await copy_batch(attempt, *copier, *batch);
+    }
+  } else if (const auto* snapshot = std::get_if<SnapshotWork>(&work)) {
+    const Credit slot = co_await context_.get_pools(attempt).running_files.acquire(1);
+    result.copy = co_await copy_snapshot_file(context_, attempt, *file_system, *snapshot);
+  } else {
+    const auto& chunks = std::get<ChunkWork>(work);
+    const Credit slot = co_await context_.get_pools(attempt).running_chunk_work.acquire(1);
+    CO_RETURN_IF_ERROR(attempt.check_active());
+    result.checksum = co_await (chunks.clone ? clone_chunks(context_, attempt, *file_system, chunks)
+                                             : copier->copy_chunks(chunks));
+  }
+  co_return result;
+}
+
+/// Most files of a pass need no copy. The others become recoverable in batches of the usual size.
+Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Copier& copier,
+                                   const BatchWork& batch) {
+  std::vector<BatchWork> parts;
+  for (const ListedEntry& entry : batch.entries) {
+    if (!copier.may_need_copy(batch, entry)) continue;
+    if (parts.empty() || parts.back().entries.size() == kMaxBatchSize) {
+      parts.push_back({batch.directory_path, batch.store_directory, {}, batch.precopy_location});
+    }
+    parts.back().entries.push_back(entry);
+  }
+  Totals totals;
+  std::ignore = co_await run_concurrently(parts.size(), 2, [&](size_t index) -> Task<Status> {
+    const std::unique_ptr<Copier> part_copier = create_copier(attempt, file_system);
+    const std::vector<FileRecord> records =
+        co_await copy_batch(attempt, *part_copier, parts[index]);
+    for (const FileRecord& record : records) {
+      totals.add_record(record, attempt.get_job());
+      if (record.error_code != kFileNotClosed) continue;
+      const ListedEntry& entry = *std::ranges::find(
+          parts[index].entries, get_last_component(record.path), &ListedEntry::name);
+      add_open_file_keys(totals.open_files, {entry.inode}, entry.name,
+                         attempt.get_job().pass.number);
+    }
+    co_return attempt.check_active();
+  });
+  co_return totals;
+}
+
+Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier& copier,
+                                                 const BatchWork& batch) {
+  std::vector<FileRecord> records;
+  const auto record_copy = [&](const ListedEntry& entry, Credit file_slot) -> Task<Status> {
+    const auto result =
+        co_await copy_with_retries(attempt, copier, batch, entry, std::move(file_slot));
+    records.push_back(result ? *result : make_failed_record("", entry.type, result.get_error()));
+    records.back().path = join_path(batch.directory_path, entry.name);
+    context_.publisher.add_progress(attempt, {.finished_file_count = 1});
+    co_return attempt.check_active();
+  };
+  TaskGroup copies(context_.environment.executor);
+  for (const ListedEntry& entry : batch.entries) {
+    copies.spawn(record_copy(entry, co_await context_.get_pools(attempt).running_files.acquire(1)));
+  }
+  Status status = co_await copies.join();
+  if (status) status = co_await copier.finish_batch(batch);
+  if (!status) co_await copier.abandon_batch(batch);
+  for (FileRecord& record : records) {
+    if (status || record.error) continue;
+    record = make_failed_record(record.path, record.type, status.get_error());
+  }
+  co_return records;
+}
+
+Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copier& copier,
+                                                   const BatchWork& batch, const ListedEntry& entry,
+                                                   Credit file_slot) {
+  RetryPolicy policy;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+    Result<FileRecord> result = co_await copier.copy_file(batch, entry);
+    const int code = result ? result->error_code : result.get_code();
+    if (code == 0 || attempt.get_job().is_pass()) co_return result;
+    const std::optional<Duration> delay = policy.get_next_delay(code);
+    if (!delay) co_return result;
+    file_slot = {};
+    co_await sleep_for(*delay);
+    file_slot = co_await context_.get_pools(attempt).running_files.acquire(1);
+  }
+}
+
+}  // namespace mayfly::staging

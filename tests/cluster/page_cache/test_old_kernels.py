@@ -1,0 +1,81 @@
+"""The mount's tests whose code paths depend on the kernel's version, in guests.
+
+Before Linux 6.5 there is no `cachestat`, before 6.6 no shared mapping with direct I/O, before 5.16
+every `close` takes the inode lock, and before 6.16 a writeback works on a copy of the page.
+"""
+
+import pytest
+
+from support.guest import run_in_guest, run_pytest_in_guest
+from support.system import BIN_DIRECTORY
+
+GUEST_TIMEOUT_SECONDS = 1200  # A guest takes up to 333 s beside the other tests.
+
+PAGE_CACHE_TESTS = {
+    "semantics/test_posix_locks.py": ["locked_counter_in_a_mapping and whole_file"],
+    "semantics/test_posix_mixed_access.py": ["mixed_access and page_cache-0"],
+    "semantics/test_posix_mmap.py": ["preloaded_append_descriptor", "refresh_an_existing_mapping"],
+    "semantics/test_posix_pinned_pages.py": [
+        "read_directly and (grow_file-local or same_page-remote)"],
+    "semantics/test_posix_sizes.py": ["locked_append and flock", "another_nodes_truncate"],
+    "semantics/test_posix_links.py": ["remote_name_is_removed and unlink-read_write"],
+    "page_cache/test_page_cache.py": ["the_kernels_size", "unsynced_stores",
+                                      "set_after_the_store", "visible_after_munmap"],
+    "page_cache/test_write_calls.py": ["invalid_buffer", "append_after_a_write"],
+    "page_cache/test_page_padding.py": ["beyond_the_cached_size"],
+    "page_cache/test_page_records.py": ["scan_drops_no_mapped_page"],
+    "lifecycle/test_lifecycle_mappings.py": ["killed_daemon"],
+    "applications/test_application_databases.py": ["lmdb and fuse"],
+}
+
+# In a guest of their own, so that neither group nears the guest's timeout.
+VISIBILITY_TESTS = {
+    "page_cache/test_shared_extensions.py": ["write_has_added", "holder_of_the_inode_lock"],
+    "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
+    "semantics/test_growing_files.py": ["each_unflushed_write and fuse"],
+    "semantics/test_posix_directory_times.py": ["every_change_of_an_entry"],
+    "semantics/test_posix_sizes.py": ["lock_brings_the_latest_size and read_write"],
+}
+
+
+@pytest.mark.parametrize("kernel", ["5.10", "6.1"])
+@pytest.mark.parametrize("tests", [PAGE_CACHE_TESTS, VISIBILITY_TESTS],
+                         ids=["page_cache", "visibility"])
+@pytest.mark.timeout(GUEST_TIMEOUT_SECONDS + 100)
+def test_mount_on_an_old_kernel(kernel, tests):
+    selection = " or ".join(f"({name})" for names in tests.values() for name in names)
+    modules = [f"tests/cluster/{module}" for module in tests]
+    run_pytest_in_guest(*modules, "-k", f"not direct_reads and ({selection})", kernel=kernel,
+                        timeout_seconds=GUEST_TIMEOUT_SECONDS)
+
+
+# Its daemon is stopped until the mapper has been reaped, as if it had no processor.
+KILLED_MAPPER = """
+import ctypes, json, os, signal, subprocess, sys
+
+nodes = json.loads(subprocess.check_output([sys.argv[1], "status", "--json"]))["nodes"]
+if os.fork() == 0:
+    descriptor = os.open(nodes[0]["mount"] + "/half", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 4)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, 4, 3, 1, descriptor, None)
+    os.close(descriptor)
+    ctypes.memmove(address, b"xx", 2)
+    os.kill(nodes[0]["pid"], signal.SIGSTOP)
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+os.kill(nodes[0]["pid"], signal.SIGCONT)
+"""
+
+
+def test_killed_mapper_is_detected_on_an_old_kernel(request):
+    mayfly = BIN_DIRECTORY / "mayfly"
+    result = run_in_guest([mayfly, "run", "--launcher", "local", "--interface", "lo", "--nodes", 2,
+                           "--memory", "256M", "--state-dir", "/scratch/state", "--no-preload",
+                           "--stage-out", "/", "/scratch/archive", "--", "/usr/bin/python3", "-c",
+                           KILLED_MAPPER, mayfly])
+    assert result.returncode in (0, 123), result.stdout
+    request.applymarker(pytest.mark.xfail(
+        strict=False, raises=AssertionError, reason="the exit status of a reaped process is lost"))
+    assert result.returncode == 123

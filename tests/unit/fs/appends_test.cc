@@ -1,0 +1,208 @@
+// An append that is delayed or interrupted leaves no hole before the append of another node.
+
+#include <gtest/gtest-spi.h>
+
+#include "file_system_fixture.h"
+#include "metadata/protocol/growth_messages.h"
+#include "metadata/writers/eviction_log.h"
+
+namespace mayfly {
+namespace {
+
+/// The client and the observer append to a file that ends `head_length` bytes before a chunk of
+/// `kOtherShard`.
+struct SharedLog {
+  explicit SharedLog(uint64_t head_length = 0)
+      : offset(cluster.find_chunk_offset(file.id, kOtherShard) - head_length) {
+    cluster.observer.set_attributes(file.id, {.size = offset}).get();
+  }
+
+  /// Starts an append of the client, of which only the first `head_length` bytes are stored.
+  Future<uint64_t> start_partial_append() {
+    cluster.drop_requests_to<WriteData>(kOtherShard.primary);
+    return start_append();
+  }
+
+  Future<uint64_t> start_append() {
+    const Future<uint64_t> append = cluster.client.append_file(client_handle, "1111");
+    cluster.run_briefly();
+    return append;
+  }
+
+  Future<uint64_t> append_on_observer() {
+    return cluster.observer.append_file(observer_handle, "22");
+  }
+
+  std::string read_records() { return cluster.observer.read_file(observer_handle, offset).get(); }
+
+  TestCluster cluster;
+  const TestFile file = cluster.add_file();
+  const uint64_t offset;
+  const FileHandle client_handle = cluster.client.open_file(file.id, kWritable).get();
+  const FileHandle observer_handle = cluster.observer.open_file(file.id, kWritable).get();
+};
+
+TEST(AppendTest, AppendWaitsForThatOfAnotherNode) {
+  SharedLog log;
+  log.cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+  const auto first = log.start_append();
+  const auto second = log.append_on_observer();
+  log.cluster.run_briefly();
+  EXPECT_EQ(log.read_records(), "");
+  log.cluster.release_frames();
+  EXPECT_EQ(first.get(), log.offset);
+  EXPECT_EQ(second.get(), log.offset + 4);
+  EXPECT_EQ(log.read_records(), "111122");
+}
+
+TEST(AppendTest, PausedAppendGetsANewRange) {
+  const auto scenario = [](bool has_received_range) {
+    SharedLog log;
+    if (has_received_range) {
+      log.cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+    } else {
+      log.cluster.filter_replies<ReserveAppend>(kPrimary, FrameAction::kDrop);
+    }
+    const auto append = log.start_append();
+    log.cluster.pause_and_evict(kClient);
+    log.cluster.clear_filters();
+    log.append_on_observer().get();
+    log.cluster.run_for(20s);
+    const std::string paused_records = log.read_records();
+    log.cluster.rejoin_node(kClient);
+    append.get();
+    return paused_records + "," + log.read_records();
+  };
+  EXPECT_EQ(scenario(true), "22,221111");
+  EXPECT_EQ(scenario(false), "22,221111");
+  const auto with_range = [&] { return scenario(true); };
+  EXPECT_EQ(run_with_bug("appends_overlap", with_range).front(), '\0');
+  EXPECT_EQ(run_with_bug("cancelled_append_resumed", with_range), "22,1111");
+}
+
+TEST(AppendTest, CancelledRangeStaysCancelledAfterASecondEviction) {
+  SharedLog log;
+  log.cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+  const auto append = log.start_append();
+  log.cluster.pause_and_evict(kClient);
+  log.append_on_observer().get();
+  log.cluster.filter_replies<ReserveAppend>(kPrimary, FrameAction::kDrop);
+  log.cluster.resume_node(kClient);
+  log.cluster.run_for(10s);
+  log.cluster.pause_and_evict(kClient);
+  log.cluster.clear_filters();
+  log.append_on_observer().get();
+  log.cluster.rejoin_node(kClient);
+  EXPECT_EQ(append.get(), log.offset + 4);
+  EXPECT_EQ(log.read_records(), "22221111");
+}
+
+TEST(AppendTest, StoredAppendWithoutAReplyIsNotRepeated) {
+  SharedLog log;
+  log.cluster.filter_replies<WriteData>(kOtherShard.primary, FrameAction::kDrop);
+  const auto append = log.start_append();
+  log.cluster.pause_and_evict(kClient);
+  log.cluster.clear_filters();
+  log.append_on_observer().get();
+  log.cluster.rejoin_node(kClient);
+  EXPECT_EQ(append.get(), log.offset);
+  EXPECT_EQ(log.read_records(), "111122");
+}
+
+TEST(AppendTest, PartialAppendKeepsItsRangeDuringTheGracePeriod) {
+  for (const Duration pause_duration : {3s, 20s}) {
+    SharedLog log(2);
+    const auto first = log.start_partial_append();
+    log.cluster.pause_and_evict(kClient);
+    log.cluster.clear_filters();
+    const auto second = log.append_on_observer();
+    log.cluster.run_for(pause_duration);
+    const bool is_cancelled = pause_duration > kGracePeriod;
+    EXPECT_EQ(log.read_records(), is_cancelled ? "1122" : "11");
+    log.cluster.rejoin_node(kClient);
+    second.get();
+    EXPECT_EQ(first.get_code(), is_cancelled ? EIO : 0);
+    EXPECT_EQ(log.read_records(), is_cancelled ? "1122" : "111122");
+  }
+}
+
+TEST(AppendTest, PartialAppendResumesAtAnyTimeUnlessAnotherFollows) {
+  SharedLog log(2);
+  const auto append = log.start_partial_append();
+  log.cluster.pause_and_evict(kClient);
+  log.cluster.run_for(20s);
+  EXPECT_EQ(log.read_records(), "11");
+  log.cluster.rejoin_node(kClient);
+  EXPECT_EQ(append.get(), log.offset);
+  EXPECT_EQ(log.read_records(), "1111");
+}
+
+TEST(AppendTest, PausedAppendDoesNotFillTheHoleOfAnotherNodesWrite) {
+  const auto scenario = [](uint64_t head_length) {
+    SharedLog log(head_length);
+    const auto append = log.start_partial_append();
+    log.cluster.pause_and_evict(kClient);
+    log.cluster.clear_filters();
+    log.cluster.observer.write_file(log.observer_handle, log.offset + 4, "22").get();
+    const std::string paused_records = log.read_records();
+    log.cluster.rejoin_node(kClient);
+    const int code = append.get_code();
+    return std::pair(code, paused_records + "," + log.read_records());
+  };
+  const std::string hole(2, '\0');
+  EXPECT_EQ(scenario(0), std::pair(0, hole + hole + "22," + hole + hole + "221111"));
+  EXPECT_EQ(scenario(2), std::pair(EIO, "11" + hole + "22,11" + hole + "22"));
+  EXPECT_EQ(run_with_bug("append_fills_exposed_hole", [&] { return scenario(0); }).second,
+            hole + hole + "22,111122");
+}
+
+TEST(AppendTest, CrashedAppenderLeavesNoHole) {
+  SharedLog log;
+  log.cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+  std::ignore = log.start_append();
+  const auto append = log.append_on_observer();
+  log.cluster.crash_and_evict(kClient);
+  EXPECT_EQ(append.get(), log.offset);
+  EXPECT_EQ(log.read_records(), "22");
+}
+
+TEST(AppendTest, AppendThatHasTimedOutLeavesNoHole) {
+  SharedLog log;
+  log.cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+  ASSERT_EQ(log.start_append().get_code(), EIO);
+  log.append_on_observer().get();
+  log.cluster.release_frames();
+  log.cluster.run_for(1s);
+  EXPECT_EQ(log.read_records(), "22");
+}
+
+TEST(AppendTest, LastNodeReadsNoZerosForTheAppendOfItsPausedPeer) {
+  TestCluster cluster({.node_count = 2});
+  const TestFile file = cluster.add_file("data", {kObserver, kSpare});
+  const TestClient peer = cluster.get_client(kSpare);
+  const FileHandle handle = cluster.observer.open_file(file.id, kWritable).get();
+  cluster.filter_requests<WriteData>(kSpare, FrameAction::kDrop);
+  const auto first = peer.append_file(peer.open_file(file.id, kWritable).get(), "11");
+  cluster.run_briefly();
+  std::ignore = cluster.observer.append_file(handle, "22");
+  cluster.run_briefly();
+  cluster.pause_node(kSpare);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.observer.read_file(handle).get(), "data");
+  cluster.rejoin_node(kSpare);
+  EXPECT_EQ(first.get(), 4);
+}
+
+TEST(ExpectedFailureTest, AppendAcrossChunksStaysWholeAfterALongPause) {
+  SharedLog log(2);
+  const auto first = log.start_partial_append();
+  log.cluster.pause_and_evict(kClient);
+  log.cluster.clear_filters();
+  log.append_on_observer().get();
+  log.cluster.rejoin_node(kClient);
+  const int code = first.get_code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, 0), fmt::format("Which is: {}", EIO));
+}
+
+}  // namespace
+}  // namespace mayfly

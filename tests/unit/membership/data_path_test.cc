@@ -1,0 +1,321 @@
+// Nodes whose heartbeats pass but whose data does not. All times are simulated.
+
+#include <gtest/gtest.h>
+
+#include "cluster/membership/health/link_monitor.h"
+#include "cluster/membership/health/path_messages.h"
+#include "cluster/membership/messages.h"
+#include "membership/membership_cluster.h"
+
+namespace mayfly {
+namespace {
+
+constexpr NodeId kLeader{0};
+constexpr NodeId kClient{5};
+constexpr NodeId kNonVoter{7};
+constexpr Duration kMaxStall = 10s;
+constexpr uint64_t kTransferBytes = 256 * kKiB;
+
+struct TransferRequest {
+  static constexpr std::string_view kName = "test.transfer";
+  static constexpr Channel kChannel = Channel::kData;
+  using Reply = std::string;
+
+  std::string data;
+};
+
+/// Eight nodes, whose clients exchange data with a server for as long as both are members.
+class LoadedCluster : public MembershipCluster {
+ public:
+  explicit LoadedCluster(const MembershipClusterOptions& options = {})
+      : MembershipCluster(options) {
+    for (const NodeId node : get_running_nodes()) {
+      get_endpoint(node).handle_calls<TransferRequest>(
+          [](CallContext&, TransferRequest request) -> Task<Result<std::string>> {
+            co_return std::move(request.data);
+          });
+    }
+    EXPECT_TRUE(wait_for_all_leases());
+  }
+
+  void start_client(NodeId client, NodeId server, uint32_t flow = 0) {
+    get_executor(client).post(
+        [=, this] { get_executor(client).spawn(run_client(client, server, flow)); });
+  }
+
+  void start_all_clients(NodeId server, uint32_t clients_per_node = 1) {
+    for (const NodeId client : get_running_nodes()) {
+      for (uint32_t flow = 0; client != server && flow < clients_per_node; ++flow) {
+        start_client(client, server, flow);
+      }
+    }
+  }
+
+  const View& get_latest_view() { return find_latest_membership().get_view(); }
+  uint64_t count_evictions() { return get_latest_view().get_eviction_count(); }
+
+  bool has_waiting_shard() { return get_latest_view().count_shards(ShardState::kWaiting) > 0; }
+
+ private:
+  Task<> run_client(NodeId client, NodeId server, uint32_t flow) {
+    const TransferRequest request{std::string(kTransferBytes, 'x')};
+    while (true) {
+      if (get_view(client).is_member(server) && get_view(client).is_member(client)) {
+        std::ignore = co_await get_endpoint(client).call(server, request, {.flow = flow});
+      }
+      co_await sleep_for(100ms);
+    }
+  }
+};
+
+struct NamedFaults {
+  std::string name;
+  LinkFaults faults;
+};
+
+constexpr LinkFaults kReceiveMtu{.max_received_bytes = 1000};
+
+class DegradedLinkTest : public testing::TestWithParam<std::tuple<NamedFaults, NodeId>> {};
+
+TEST_P(DegradedLinkTest, NodeIsEvictedOnceAndRejoinsWhenItsLinkRecovers) {
+  const auto& [fault, faulty] = GetParam();
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    LoadedCluster cluster({.seed = seed, .completes_backfills = true});
+    cluster.start_client(kClient, faulty);
+    cluster.start_client(faulty, {6});
+    cluster.run_for(cluster.get_simulation().get_random_duration(1s, 2s));
+    cluster.get_network().set_link_faults(faulty, fault.faults);
+    ASSERT_TRUE(cluster.wait_for_eviction(faulty, kMaxStall));
+    cluster.run_for(60s);
+    EXPECT_FALSE(cluster.get_latest_view().is_member(faulty));
+    cluster.get_network().clear_link_faults(faulty);
+    EXPECT_TRUE(cluster.wait_for_all_leases());
+    EXPECT_EQ(cluster.count_evictions(), 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    FaultsAndRanks, DegradedLinkTest,
+    testing::Combine(testing::Values(NamedFaults{"receive_mtu", kReceiveMtu},
+                                     NamedFaults{"send_mtu", {.max_sent_bytes = 1000}},
+                                     NamedFaults{"loss", {.packet_loss_probability = 0.2}},
+                                     NamedFaults{"slow_node",
+                                                 {.packet_time = 15ms, .extra_latency = 20ms}}),
+                     testing::Values(kLeader, kNonVoter)),
+    [](const auto& info) {
+      return fmt::format("{}_rank{}", std::get<0>(info.param).name, std::get<1>(info.param));
+    });
+
+/// Runs each test without a bug, and with the one that it must detect.
+void check_rule(std::string_view bug, const std::function<bool(LoadedCluster&)>& is_correct,
+                MembershipClusterOptions options = {}) {
+  for (const std::string_view planted : {std::string_view(), bug}) {
+    options.planted_bug = planted;
+    LoadedCluster cluster(options);
+    EXPECT_EQ(is_correct(cluster), planted.empty()) << "planted bug: " << planted;
+  }
+}
+
+TEST(DataPathTest, BadLinkCausesExactlyOneEviction) {
+  for (const std::string_view bug : {"data_path_ignored", "rejoin_not_verified"}) {
+    check_rule(bug, [](LoadedCluster& cluster) {
+      cluster.start_client(kClient, kNonVoter);
+      cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+      cluster.run_for(40s);
+      return cluster.count_evictions() == 1;
+    });
+  }
+}
+
+TEST(DataPathTest, LinkThatRecoversOnlyBrieflyStaysEvicted) {
+  check_rule("one_verification_suffices", [](LoadedCluster& cluster) {
+    cluster.start_client(kClient, kNonVoter);
+    for (int round = 0; round < 8; ++round) {
+      cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+      cluster.run_for(15s);
+      cluster.get_network().set_link_faults(kNonVoter, {});
+      cluster.run_for(1s);
+    }
+    return cluster.count_evictions() == 1;
+  });
+}
+
+// Each of its 14 connections moves 400 KB/s, and a round trip takes 200 ms.
+TEST(DataPathTest, NodeWithASaturatedLinkIsNotEvicted) {
+  check_rule("busy_node_suspected", [](LoadedCluster& cluster) {
+    cluster.get_network().set_link_faults(kNonVoter, {.packet_time = 20ms, .extra_latency = 60ms});
+    cluster.start_all_clients(kNonVoter, 2);
+    cluster.run_for(60s);
+    return cluster.count_evictions() == 0;
+  });
+}
+
+/// Returns whether the leader is evicted for losing packets while it exchanges data with all nodes.
+bool is_busy_lossy_leader_evicted(LoadedCluster& cluster, Duration lossless_duration) {
+  cluster.start_all_clients(kLeader, 2);
+  for (uint32_t index = 2; index < 16; ++index) cluster.start_client(kLeader, {index / 2}, index);
+  if (lossless_duration > 0s) cluster.run_for(lossless_duration);
+  cluster.get_network().set_link_faults(kLeader, {.packet_loss_probability = 0.1});
+  return cluster.wait_for_eviction(kLeader, kMaxStall);
+}
+
+TEST(DataPathTest, LossyNodeIsEvictedAlthoughItStillMovesMegabytes) {
+  check_rule("busy_node_may_lose_packets",
+             [](LoadedCluster& cluster) { return is_busy_lossy_leader_evicted(cluster, 2s); });
+}
+
+// Its link has never carried more, so its own traffic may cause the losses.
+TEST(DataPathTest, LossyNodeNearItsPeakRateIsNotEvicted) {
+  check_rule("saturation_counts_as_loss",
+             [](LoadedCluster& cluster) { return !is_busy_lossy_leader_evicted(cluster, 0s); });
+}
+
+// As with 20% loss in Linux, about one echo in six has a retransmission timeout.
+TEST(DataPathTest, LossyNodeIsEvictedAlthoughItsMeanRoundTripIsLow) {
+  for (const std::string_view bug : {"only_mean_round_trip_counts", "echoes_count_as_load"}) {
+    check_rule(bug, [](LoadedCluster& cluster) {
+      for (const NodeId client : {NodeId{3}, NodeId{4}, kClient})
+        cluster.start_client(client, kNonVoter);
+      cluster.get_network().set_link_faults(kNonVoter, {.packet_loss_probability = 0.03});
+      return cluster.wait_for_eviction(kNonVoter, kMaxStall);
+    });
+  }
+}
+
+// A call takes about 30 s.
+TEST(DataPathTest, LoadOnAllLinksEvictsNobody) {
+  check_rule("references_ignored", [](LoadedCluster& cluster) {
+    for (const NodeId node : cluster.get_running_nodes()) {
+      cluster.get_network().set_link_faults(node, {.packet_time = 230ms});
+    }
+    cluster.start_all_clients(kNonVoter);
+    cluster.run_for(120s);
+    return cluster.count_evictions() == 0;
+  });
+}
+
+TEST(DataPathTest, NodeThatWasPausedUnderLoadOnAllLinksRejoins) {
+  LoadedCluster cluster;
+  for (const NodeId node : cluster.get_running_nodes()) {
+    cluster.get_network().set_link_faults(node, {.packet_time = 50ms});
+  }
+  cluster.get_executor(kNonVoter).set_paused(true);
+  ASSERT_TRUE(cluster.wait_for_eviction(kNonVoter, 3s));
+  cluster.get_executor(kNonVoter).set_paused(false);
+  EXPECT_TRUE(cluster.wait_for_all_leases());
+}
+
+TEST(DataPathTest, ShortDegradationEvictsNobody) {
+  LoadedCluster cluster;
+  cluster.start_all_clients(kNonVoter);
+  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+  cluster.run_for(4s);
+  cluster.get_network().clear_link_faults(kNonVoter);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_evictions(), 0);
+}
+
+TEST(DataPathTest, LossyNodeWithAStalledConnectionDoesNotGetItsPeerEvicted) {
+  check_rule("lossy_reporter_trusted", [](LoadedCluster& cluster) {
+    cluster.get_network().set_link_faults(kNonVoter, {.packet_loss_probability = 0.05});
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_dropped = frame.message_type == get_message_type<EchoRequest>() &&
+                              frame.source == kNonVoter && frame.destination == kClient;
+      return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+    cluster.start_client(kNonVoter, kClient);
+    return !cluster.wait_for_eviction(kClient, 40s);
+  });
+}
+
+TEST(DataPathTest, BadLinkIsFoundInANetworkWithAHighLatency) {
+  LoadedCluster cluster;
+  cluster.get_network().set_conditions({.minimum_latency = 10ms, .maximum_latency = 11ms});
+  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+  cluster.start_client(kClient, kNonVoter);
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, kMaxStall));
+}
+
+void drop_renewals_to_leader(LoadedCluster& cluster, const std::set<NodeId>& senders) {
+  cluster.get_network().set_frame_filter([senders](const FrameSummary& frame) {
+    const bool is_dropped = frame.message_type == get_message_type<RenewalRequest>() &&
+                            frame.destination == kLeader && senders.contains(frame.source);
+    return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+}
+
+TEST(DataPathTest, LeaderThatLosesTheRenewalsOfSeveralNodesPostponesTheirEviction) {
+  check_rule("relayed_renewals_ignored", [](LoadedCluster& cluster) {
+    drop_renewals_to_leader(cluster, {kClient, kNonVoter});
+    cluster.run_for(1200ms);
+    drop_renewals_to_leader(cluster, {kNonVoter});
+    cluster.run_for(4s);
+    const bool is_member = cluster.count_evictions() == 0;
+    EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 4s));
+    return is_member;
+  });
+}
+
+// Nodes 6 and 7 hold the two copies of a shard, and no backfill runs.
+TEST(DataPathTest, SecondSuspectStaysWhileItHoldsALastCopy) {
+  for (const std::string_view bug : {"suspects_evicted_together", "last_copy_evicted"}) {
+    check_rule(bug, [](LoadedCluster& cluster) {
+      for (const NodeId node : {NodeId{6}, kNonVoter}) {
+        cluster.get_network().set_link_faults(node, kReceiveMtu);
+        cluster.start_client(kClient, node);
+      }
+      return !cluster.run_until([&] { return cluster.has_waiting_shard(); }, 40s) &&
+             cluster.count_evictions() == 1;
+    });
+  }
+}
+
+TEST(DataPathTest, SecondSuspectIsEvictedAfterReprotection) {
+  LoadedCluster cluster({.completes_backfills = true});
+  for (const NodeId node : {NodeId{6}, kNonVoter}) {
+    cluster.get_network().set_link_faults(node, kReceiveMtu);
+    cluster.start_client(kClient, node);
+  }
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.has_waiting_shard(); }, 40s));
+  EXPECT_EQ(cluster.count_evictions(), 2);
+  EXPECT_EQ(cluster.get_latest_view().get_member_count(), 6);
+}
+
+TEST(DataPathTest, RevocationIsCancelledIfTheOtherHolderCrashes) {
+  check_rule("last_copy_evicted", [](LoadedCluster& cluster) {
+    cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+    cluster.start_client(kClient, kNonVoter);
+    const Membership& suspect = cluster.get_membership(kNonVoter);
+    EXPECT_TRUE(cluster.run_until(
+        [&] {
+          return suspect.get_lease_expiry() < cluster.get_executor(kNonVoter).get_time() + 1s;
+        },
+        kMaxStall));
+    cluster.crash_node_with_notice({6});
+    return !cluster.run_until([&] { return cluster.has_waiting_shard(); }, 20s) &&
+           suspect.has_lease();
+  });
+}
+
+TEST(DataPathTest, BackupThatCannotBeFilledOrEvictedIsReplaced) {
+  check_rule("stuck_backup_kept", [](LoadedCluster& cluster) {
+    cluster.crash_node_with_notice({6});
+    EXPECT_TRUE(cluster.wait_for_eviction({6}, 1s));
+    const View& view = cluster.get_view(kLeader);
+    ShardId shard;
+    while (view.get_assignment(shard).state != ShardState::kSyncing ||
+           !holds_last_copy(view, view.get_assignment(shard).backup.node)) {
+      ++shard.value;
+    }
+    const ShardAssignment stuck = view.get_assignment(shard);
+    cluster.get_network().set_link_faults(stuck.backup.node, kReceiveMtu);
+    cluster.start_client(stuck.primary.node, stuck.backup.node);
+    cluster.run_for(kMaxStall);
+    return cluster.count_evictions() == 1 &&
+           view.get_assignment(shard).backup.node != stuck.backup.node;
+  });
+}
+
+}  // namespace
+}  // namespace mayfly
