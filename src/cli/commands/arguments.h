@@ -41,6 +41,7 @@ struct Arguments {
   StageOutPolicy stage_out_policy;
   std::string recovered_directory;
   RecoveryOptions recovery;
+  PathFilter allowed_unclosed;
   bool computes_sha256 = false;
   CommandLine command;
   bool disables_preload = false;

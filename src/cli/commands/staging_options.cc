@@ -88,6 +88,18 @@ void add_archive_fault_options(CLI::App& app, StageOutPolicy& policy) {
       ->type_name("DIR");
 }
 
+void add_unclosed_option(CLI::App& app, Arguments& arguments) {
+  const auto add_pattern = [&arguments](const std::string& pattern) {
+    const Status status = arguments.allowed_unclosed.add_rule(false, pattern);
+    if (!status) throw CLI::ValidationError("--allow-unclosed", status.get_error().to_string());
+  };
+  app.add_option_function<std::string>(
+         "--allow-unclosed", add_pattern,
+         "Accept these checkpoint files and results although they are not closed; repeatable")
+      ->type_name("PATTERN")
+      ->trigger_on_parse();
+}
+
 }  // namespace
 
 void add_run_staging_options(CLI::App& app, Arguments& arguments) {
@@ -128,6 +140,7 @@ void add_run_staging_options(CLI::App& app, Arguments& arguments) {
          "The file that COMMAND writes last in each generation; for the preceding --checkpoint")
       ->type_name("PATTERN")
       ->trigger_on_parse();
+  add_unclosed_option(app, arguments);
   add_filter_options(app, arguments, "; for the preceding --stage-in, --stage-out or --checkpoint");
   add_report_options(app, Direction::kStageOut, arguments);
   add_archive_fault_options(app, arguments.stage_out_policy);
@@ -182,7 +195,8 @@ void add_recover_options(CLI::App& app, Arguments& arguments) {
 
 Status complete_staging_options(Arguments& arguments) {
   const std::string log_directory = arguments.launch.settings.log_directory;
-  for (const Transfer& transfer : arguments.transfers) {
+  for (Transfer& transfer : arguments.transfers) {
+    transfer.allowed_unclosed = arguments.allowed_unclosed;
     // The logs would be restored and committed, and would then count as changed.
     if (transfer.is_checkpoint && !log_directory.empty() &&
         find_relative_path(log_directory, transfer.archive_directory)) {

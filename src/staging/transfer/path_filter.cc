@@ -144,4 +144,11 @@ bool PathFilter::is_excluded(std::string_view path, bool is_directory) const {
          });
 }
 
+bool PathFilter::excludes_file(std::string_view path) const {
+  for (std::string entry(path); !entry.empty(); entry = get_parent_path(entry)) {
+    if (is_excluded(entry, entry != path)) return true;
+  }
+  return false;
+}
+
 }  // namespace mayfly

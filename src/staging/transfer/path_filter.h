@@ -37,6 +37,9 @@ struct PathFilter {
   /// Returns whether the first rule that matches `path`, which is relative to the staged directory,
   /// excludes it. The caller does not descend into an excluded directory.
   bool is_excluded(std::string_view path, bool is_directory) const;
+
+  /// Returns whether the file `path`, or a directory above it, is excluded.
+  bool excludes_file(std::string_view path) const;
 };
 
 }  // namespace mayfly

@@ -47,6 +47,9 @@ struct Transfer {
   /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
   bool is_checkpoint = false;
   PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
+  /// Of a checkpoint without declared instants: the longest time between two cuts, or 0.
+  int64_t checkpoint_interval_ns = Duration(60s).count();
+  PathFilter allowed_unclosed;  ///< It excludes the files of the job's `--allow-unclosed`.
   /// A stage-out publishes a file with `WriteInterruption::kTerminated`, with a warning.
   bool accepts_unconfirmed_closes = true;
   /// These two are set for the stage-outs of a resumed job. See staging/precopy/replaced_results.h.
@@ -65,6 +68,8 @@ struct Transfer {
   bool is_last_commit_outdated = false;  ///< A checkpoint's final state has not been committed.
   std::vector<PublicationScope> publication_scopes;
 
+  /// Returns whether `--allow-unclosed` matches the file `path`, which is relative to `store_path`.
+  bool allows_unclosed(std::string_view path) const { return allowed_unclosed.excludes_file(path); }
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };
 
