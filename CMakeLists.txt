@@ -14,7 +14,8 @@ if((CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_
                       "${CMAKE_CXX_COMPILER_VERSION}. On Debian 12, install clang-19.")
 endif()
 
-option(MAYFLY_BUILD_TESTS "Build the tests and the simulator" ON)
+option(MAYFLY_BUILD_TESTS "Build the test programs; all of them with MAYFLY_TEST_HOOKS" ON)
+option(MAYFLY_TEST_HOOKS "Compile in the planted bugs and test switches, which unit tests need" OFF)
 option(MAYFLY_LINK_STATICALLY "Link most libraries into the installed programs" ON)
 set(MAYFLY_SANITIZE "" CACHE STRING "Value for -fsanitize=, or empty for none")
 
@@ -32,8 +33,14 @@ if(MAYFLY_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
   include(GoogleTest)
-  mayfly_add_subdirectories(tests)
-  mayfly_add_subdirectories(tests/unit)
+  if(MAYFLY_TEST_HOOKS)
+    mayfly_add_subdirectories(tests)
+    mayfly_add_subdirectories(tests/unit)
+  else()
+    # These have the programs that the cluster tests run.
+    add_subdirectory(tests/unit/client)
+    add_subdirectory(tests/unit/preload)
+  endif()
 endif()
 
 include(cmake/install.cmake)

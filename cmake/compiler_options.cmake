@@ -8,6 +8,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result
                     -Werror=return-type -g1 -fno-omit-frame-pointer)
 
+if(NOT MAYFLY_TEST_HOOKS)
+  add_compile_definitions(MAYFLY_OMIT_TEST_HOOKS)
+endif()
+
 if(MAYFLY_SANITIZE)
   add_compile_options(-O1 -fsanitize=${MAYFLY_SANITIZE} -fno-sanitize-recover=all)
   # The vptr check needs a free descriptor, so it fails in tests that exhaust them.

@@ -8,7 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from .system import BIN_DIRECTORY, find_mounts, find_processes, signal_processes, wait_until
+from .system import (BIN_DIRECTORY, find_bin_directory_with_hooks, find_mounts, find_processes,
+                     signal_processes, wait_until)
 
 COMMAND_TIMEOUT_SECONDS = 120
 IS_INSIDE_JOB = "MAYFLY_ROOT" in os.environ
@@ -57,7 +58,9 @@ class Store:
 
     def spawn_cli(self, subcommand, *arguments, command_prefix=(), **popen_options):
         """Starts `mayfly subcommand`, with its output in pipes."""
-        command = [BIN_DIRECTORY / "mayfly", subcommand, "--state-dir", self.state_directory]
+        needs_hooks = "MAYFLY_TEST_CACHED_MODE" in {*os.environ, *self.environment}
+        directory = find_bin_directory_with_hooks(BIN_DIRECTORY) if needs_hooks else BIN_DIRECTORY
+        command = [directory / "mayfly", subcommand, "--state-dir", self.state_directory]
         # pytest may run under the preload library, which conflicts with a sanitizer's runtime.
         inherited = {name: value for name, value in os.environ.items()
                      if name != "LD_PRELOAD" or not IS_INSIDE_JOB}

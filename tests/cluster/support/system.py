@@ -1,6 +1,7 @@
 """Observes this machine's processes and mounts."""
 
 import contextlib
+import functools
 import os
 import signal
 import time
@@ -8,7 +9,18 @@ from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[3]
 BIN_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("MAYFLY_BUILD_DIR", "build/release") / "bin"
+HOOKS_BIN_DIRECTORY = REPOSITORY_DIRECTORY / "build/hooks/bin"
 PRELOAD_PREFIX = (BIN_DIRECTORY / "mayfly", "exec", "--")
+
+
+def has_test_hooks(bin_directory):
+    return b"MAYFLY_TEST_CACHED_MODE" in (bin_directory / "mayfly").read_bytes()
+
+
+@functools.cache
+def find_bin_directory_with_hooks(bin_directory):
+    """Returns `bin_directory`, or that of the preset `hooks` if it has the packaged build."""
+    return bin_directory if has_test_hooks(bin_directory) else HOOKS_BIN_DIRECTORY
 
 
 def wait_until(predicate, timeout_seconds=30, poll_seconds=0.02):

@@ -1,5 +1,7 @@
-mayfly_add_test(client)
-target_sources(client_test PRIVATE ${PROJECT_SOURCE_DIR}/src/client/library/mount_list.cc)
+if(MAYFLY_TEST_HOOKS)
+  mayfly_add_test(client)
+  target_sources(client_test PRIVATE ${PROJECT_SOURCE_DIR}/src/client/library/mount_list.cc)
+endif()
 
 add_executable(c_api_test c_api_main.cc)
 target_include_directories(c_api_test PRIVATE ${PROJECT_SOURCE_DIR}/src ..)

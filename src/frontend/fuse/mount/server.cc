@@ -48,8 +48,10 @@ bool can_inspect_callers() {
 /// 1, overrides the choice where both modes store every `write`. See
 /// journal/page-cache-correction.md.
 bool should_use_direct_reads() {
+#ifndef MAYFLY_OMIT_TEST_HOOKS
   // The test suite runs the mode of older kernels on any host.
   if (std::getenv("MAYFLY_TEST_CACHED_MODE") != nullptr) return false;
+#endif
   if (does_writeback_zero_pages()) return true;
   const char* value = std::getenv("MAYFLY_FUSE_DIRECT_READS");
   return value != nullptr && *value != '\0' ? std::string_view(value) == "1"
