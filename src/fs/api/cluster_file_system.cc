@@ -317,13 +317,19 @@ class ClusterFileSystem final : public FileSystem {
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
     return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
-                                nullptr);
+                                WriteFilter());
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
     return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
-                                &mask);
+                                WriteFilter{&mask});
+  }
+
+  Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                             WriteCondition condition) override {
+    return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
+                                WriteFilter{condition.mask, condition.expected_bytes});
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
@@ -332,6 +338,11 @@ class ClusterFileSystem final : public FileSystem {
         co_await call_handle<uint64_t>(handle, &OpenFile::append, bytes, stored_prefix);
     if (result) count_written_bytes(bytes.size());
     co_return result;
+  }
+
+  void set_append_call(FileHandle handle, std::shared_ptr<AppendCall> call) override {
+    if (const auto found = handles_.find(handle); found != handles_.end())
+      found->second->get_state().get_activity().append_call = std::move(call);
   }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {

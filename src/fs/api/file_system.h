@@ -19,6 +19,8 @@
 
 namespace mayfly {
 
+struct AppendCall;
+
 /// An open file of this node.
 using FileHandle = Id<struct FileHandleTag, uint64_t>;
 
@@ -42,6 +44,13 @@ struct WholeFile {
   uint32_t mode = 0;
   int64_t mtime_ns = 0;
   std::span<const std::byte> contents;  ///< At most `kMaxIoSize` bytes and one chunk.
+};
+
+/// What the range of a write must hold.
+struct WriteCondition {
+  /// One for each written byte, with zeros for a hole. If it is empty, the range must be a hole.
+  std::span<const std::byte> expected_bytes;
+  const ByteMask* mask = nullptr;  ///< If set, only its offsets are compared and written.
 };
 
 /// The arguments of `fallocate`.
@@ -212,11 +221,24 @@ class FileSystem {
                                           std::span<const std::byte> bytes,
                                           const ByteMask& mask) = 0;
 
+  /// As `write_file`, but each chunk's primary stores its part only if `condition` holds for it.
+  /// The parts are written in ascending order. A refusal gives ECANCELED if nothing was stored, and
+  /// EALREADY if an earlier part, or an attempt before an eviction, may have been.
+  virtual Task<Status> write_file_if(FileHandle handle, uint64_t offset,
+                                     std::span<const std::byte> bytes,
+                                     WriteCondition condition) = 0;
+
   /// Writes `bytes` at the end of the file, apart from all other appends. Returns their offset.
   /// After ENOSPC, `*stored_prefix` is the range of the leading `bytes` that the file keeps, which
   /// may be empty. It has no value if that is unknown, as after an eviction.
   virtual Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
                                              std::optional<ByteRange>* stored_prefix = nullptr) = 0;
+
+  /// Makes this node's next appends to the file of `handle` a part of `call`, which may be null.
+  virtual void set_append_call(FileHandle handle, std::shared_ptr<AppendCall> call) = 0;
+
+  /// Returns whether `write_file` may return before its bytes are stored.
+  virtual bool has_write_behind() const { return false; }
 
   /// Implements `fallocate`. It reserves no space, but fails with ENOSPC if `get_usage` shows too
   /// little for the part of the range beyond the size. It never shrinks the file.

@@ -142,10 +142,18 @@ class ForwardingFileSystem : public FileSystem {
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
     return target_.write_masked_bytes(handle, offset, bytes, mask);
   }
+  Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                             WriteCondition condition) override {
+    return target_.write_file_if(handle, offset, bytes, condition);
+  }
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
                                      std::optional<ByteRange>* stored_prefix) override {
     return target_.append_file(handle, bytes, stored_prefix);
   }
+  void set_append_call(FileHandle handle, std::shared_ptr<AppendCall> call) override {
+    target_.set_append_call(handle, std::move(call));
+  }
+  bool has_write_behind() const override { return target_.has_write_behind(); }
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
     return target_.allocate_range(handle, allocation);
   }

@@ -185,8 +185,8 @@ Task<Result<ReadResult>> OpenFile::read_for_comparison(uint64_t offset, uint64_t
   co_return co_await retry_operation(client_.node, limits, attempt);
 }
 
-Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
-                             const ByteMask* mask, RetryLimits limits) {
+Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes, WriteFilter filter,
+                             RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
   if (bytes.empty()) co_return {};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
@@ -194,8 +194,8 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
   std::optional<OrderedWrite> ordering;
   if (opener_.get_session_id != nullptr) ordering.emplace(*file_, offset + bytes.size());
   const auto attempt = [&](RequestScope scope) -> Task<Status> {
-    if (mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
-    co_return co_await write_data(client_, *file_, offset, bytes, mask, ordering.has_value(),
+    if (filter.mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
+    co_return co_await write_data(client_, *file_, offset, bytes, filter, ordering.has_value(),
                                   scope);
   };
   co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);

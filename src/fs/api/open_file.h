@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/api/client.h"
+#include "fs/io/write_filter.h"
 
 namespace mayfly {
 
@@ -25,7 +26,7 @@ class OpenFile {
   Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);
   Task<Result<ReadResult>> read_for_comparison(uint64_t offset, uint64_t length,
                                                RetryLimits limits);
-  Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
+  Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, WriteFilter filter,
                      RetryLimits limits);
   Task<Result<uint64_t>> append(std::span<const std::byte> bytes,
                                 std::optional<ByteRange>* stored_prefix, RetryLimits limits);

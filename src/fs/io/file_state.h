@@ -47,6 +47,7 @@ struct FileActivity {
   bool is_polled = false;          ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
   bool is_appending = false;
+  std::shared_ptr<AppendCall> append_call;  ///< See `FileSystem::set_append_call`.
   uint64_t append_serial = 0;          ///< Of the `ReserveAppend` of the attempt in flight, or 0.
   uint32_t timed_out_write_count = 0;  ///< Of those that may still take effect.
   absl::InlinedVector<uint64_t, 2> ordered_write_ends;  ///< See `OrderedWrite`.

@@ -90,10 +90,17 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return call_handle(&FileSystem::write_masked_bytes, handle, offset, bytes, std::cref(mask));
   }
 
+  Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                             WriteCondition condition) override {
+    return change_unless_failed(&FileSystem::write_file_if, handle, offset, bytes, condition);
+  }
+
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
                                      std::optional<ByteRange>* stored_prefix) override {
     return change_unless_failed(&FileSystem::append_file, handle, bytes, stored_prefix);
   }
+
+  bool has_write_behind() const override { return true; }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
     return change_unless_failed(&FileSystem::allocate_range, handle, allocation);

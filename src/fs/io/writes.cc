@@ -209,7 +209,7 @@ Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
 
 /// Without `bytes`, `piece` becomes a hole.
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
-                         std::span<const std::byte> bytes, const ByteMask* mask, RequestScope scope,
+                         std::span<const std::byte> bytes, WriteFilter filter, RequestScope scope,
                          bool may_use_reserve = false) {
   MAYFLY_CHECK(file.activity->mutation_count > 0);  // A truncate must wait for this write.
   const uint64_t offset = piece.begin;
@@ -219,9 +219,9 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
   request.may_use_reserve = may_use_reserve;
   if (offset < client.node.layout.chunk_size && !piece.is_in_local_range)
     request.progress = progress;
-  if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
-    co_await RunUnlocked([&] { request.mask = mask->slice_range(offset, progress.end); },
-                         bytes.size() >= kMinBulkBytes);
+  if (filter.mask != nullptr || filter.expected_bytes) {
+    co_await RunUnlocked([&] { filter.apply_to(request); },
+                         filter.mask != nullptr && bytes.size() >= kMinBulkBytes);
   }
   WritePayload payload(client.memory, request.update.blocks, offset, bytes);
   scope.payload = &payload;
@@ -230,6 +230,7 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
     client.node.executor.spawn(
         hold_until_cancelled(client, client.cache.get_file(file.get_id()), shard));
   }
+  if (reply.get_code() == ECANCELED) co_return reply.get_error();
   if (!reply) {
     // The write may have changed the inode, or left data beyond the published size, all the same.
     file.hold = std::min(file.hold, Hold::kHeld);
@@ -243,19 +244,25 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
 
 /// The caller has registered the node, and holds a `MutationGuard`.
 Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, uint64_t offset,
-                          std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                          std::span<const std::byte> bytes, WriteFilter& filter, bool is_ordered,
                           RequestScope scope) {
   const WriteProgress progress{.generation = generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
   const std::vector<ChunkPiece> pieces =
       ChunkMap{client.node.layout, file.get_id(), file.inode.local_range}.split_range(
           offset, offset + bytes.size());
-  const size_t concurrency = is_ordered ? 1 : pieces.size();
-  const Status status = co_await run_concurrently(pieces.size(), concurrency, [&](size_t index) {
+  const auto write_piece = [&](size_t index) -> Task<Status> {
     const ChunkPiece& piece = pieces[index];
-    return write_chunk(client, file, progress, piece,
-                       bytes.subspan(piece.begin - offset, piece.end - piece.begin), mask, scope);
-  });
+    const ByteRange part{piece.begin - offset, piece.end - offset};
+    const Status status = co_await write_chunk(client, file, progress, piece,
+                                               bytes.subspan(part.begin, part.get_length()),
+                                               filter.slice(part), scope);
+    if (status.get_code() == ECANCELED && filter.may_have_stored) co_return Error{EALREADY};
+    filter.may_have_stored = true;
+    co_return status;
+  };
+  const size_t concurrency = is_ordered || filter.expected_bytes ? 1 : pieces.size();
+  const Status status = co_await run_concurrently(pieces.size(), concurrency, write_piece);
   if (pieces.size() > 1 && file.activity->unpublished) record_last_step(client, file, progress);
   co_return status;
 }
@@ -297,7 +304,7 @@ Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, Writ
         std::min(range.end, (range.begin / chunk_size + kChunksPerBatch) * chunk_size);
     const std::vector<ChunkPiece> pieces = map.split_range(range.begin, batch_end);
     CO_RETURN_IF_ERROR(co_await run_concurrently(pieces.size(), kConcurrency, [&](size_t index) {
-      return write_chunk(client, file, progress, pieces[index], {}, nullptr, scope);
+      return write_chunk(client, file, progress, pieces[index], {}, {}, scope);
     }));
     range.begin = batch_end;
   }
@@ -350,7 +357,7 @@ Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservat
   for (const ChunkPiece& piece : pieces) {
     const Status status = co_await write_chunk(
         client, file, progress, piece, bytes.subspan(piece.begin - offset, piece.end - piece.begin),
-        nullptr, scope, /*may_use_reserve=*/is_resumed || piece.begin > offset);
+        {}, scope, /*may_use_reserve=*/is_resumed || piece.begin > offset);
     if (status.get_code() == ENOSPC && !is_resumed)
       reservation.stored_prefix = {offset, piece.begin};
     CO_RETURN_IF_ERROR(status);
@@ -397,10 +404,11 @@ Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope)
 }
 
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                        std::span<const std::byte> bytes, WriteFilter& filter, bool is_ordered,
                         RequestScope scope) {
   if (bytes.empty()) co_return {};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
+  if (!filter.is_valid_for(bytes.size())) co_return Error{EINVAL};
   const FileRange range{file.get_id(), offset, offset + bytes.size()};
   CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
   FileActivity& activity = *file.activity;
@@ -414,7 +422,7 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
     CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
   }
   const MutationGuard guard(file);
-  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask,
+  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, filter,
                                   needs_ordering(), scope);
 }
 

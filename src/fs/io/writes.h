@@ -3,6 +3,7 @@
 // Writing file data, and this node's registration as a file's writer.
 
 #include "fs/api/client.h"
+#include "fs/io/write_filter.h"
 #include "metadata/protocol/growth_messages.h"
 
 namespace mayfly {
@@ -44,11 +45,11 @@ Task<Status> register_writer(Client& client, FileState& file, FileRange range, R
 /// eviction, another node may have cleared the mark that stood for that handle.
 Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope);
 
-/// A null `mask` selects all of `bytes`. If they extend the file and `is_ordered`, they are stored
+/// If `bytes` extend the file and `is_ordered`, they are stored
 /// after the `OrderedWrite` that ends at `offset`, and in ascending order, so a fault leaves no
 /// hole.
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                        std::span<const std::byte> bytes, WriteFilter& filter, bool is_ordered,
                         RequestScope scope);
 
 /// Makes an extending write that begins at `end` wait until this object is destroyed.

@@ -48,12 +48,39 @@ Status merge_block(Block& block, const BlockList& stored, const ByteMask& mask) 
   return {};
 }
 
-Task<Result<WriteData::Reply>> submit_masked_write(MetadataOperation operation,
-                                                   WriteData& request) {
+/// No mutation of the range of `request` may be pending.
+Task<Status> check_stored_bytes(MetadataShard& shard, const WriteData& request) {
+  const FileRange range = request.update.range;
+  CO_ASSIGN_OR_RETURN(const BlockList stored,
+                      co_await read_with_repair(shard.get_context(), shard.get_primary(), range));
+  uint32_t checksum = 0;
+  co_await RunUnlocked([&] {
+    std::vector<std::byte> bytes(range.end - range.begin);
+    copy_blocks(stored, range.begin, bytes);
+    checksum = compute_masked_checksum(range.begin, bytes, request.mask);
+  });
+  co_return checksum == request.condition->checksum ? Status() : Error{ECANCELED};
+}
+
+bool has_stored_bytes(const ShardStore& store, FileRange range) {
+  const std::optional<FileRange> next = store.find_next_range(range.file, range.begin, kBlockSize);
+  return next && next->overlaps(range);
+}
+
+bool requires_hole(const WriteData& request) {
+  return request.condition && !request.condition->checksum;
+}
+
+/// Serves a write that depends on the stored bytes. The caller excludes the file's other writes.
+Task<Result<WriteData::Reply>> submit_dependent_write(MetadataOperation operation,
+                                                      WriteData& request) {
   PrimaryShard& primary = operation.shard.get_primary();
   if (!is_bug_planted("merge_skips_pending_writes")) {
     CO_RETURN_IF_ERROR(co_await primary.wait_for_commit());  // File data changes only at commit.
   }
+  if (request.condition && !requires_hole(request))
+    CO_RETURN_IF_ERROR(co_await check_stored_bytes(operation.shard, request));
+  if (!request.mask) co_return submit_write(operation, request);
   for (Block& block : request.update.blocks) {
     const FileRange range{request.update.range.file, block.offset, block.get_end()};
     CO_ASSIGN_OR_RETURN(const BlockList stored,
@@ -69,13 +96,24 @@ Task<Result<WriteData::Reply>> submit_masked_write(MetadataOperation operation,
 
 Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteData& request) {
   MetadataShard& shard = operation.shard;
-  const FileId file = request.update.range.file;
-  while (shard.get_merging_files().contains(file) && !is_bug_planted("write_overtakes_merge")) {
-    co_await shard.get_release_condition().wait();
+  const FileRange range = request.update.range;
+  const FileId file = range.file;
+  while (true) {
+    if (shard.get_merging_files().contains(file) && !is_bug_planted("write_overtakes_merge")) {
+      co_await shard.get_release_condition().wait();
+    } else if (requires_hole(request) && shard.get_primary().has_pending_update(range) &&
+               !is_bug_planted("hole_check_skips_pending_writes")) {
+      CO_RETURN_IF_ERROR(co_await shard.get_primary().wait_for_commit());
+    } else {
+      break;
+    }
   }
-  if (!request.mask) co_return submit_write(operation, request);
+  if (requires_hole(request) && has_stored_bytes(shard.get_store(), range))
+    co_return Error{ECANCELED};
+  if (!request.mask && (!request.condition || requires_hole(request)))
+    co_return submit_write(operation, request);
   shard.get_merging_files().insert(file);
-  Result<WriteData::Reply> reply = co_await submit_masked_write(operation, request);
+  Result<WriteData::Reply> reply = co_await submit_dependent_write(operation, request);
   shard.get_merging_files().erase(file);
   shard.get_release_condition().notify_all();
   co_return reply;

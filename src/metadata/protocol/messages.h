@@ -3,6 +3,7 @@
 // The requests of a node's file system client to shard primaries, and the calls back to it.
 
 #include "metadata/protocol/byte_mask.h"
+#include "metadata/protocol/data_condition.h"
 #include "metadata/protocol/file_lock.h"
 #include "metadata/protocol/records.h"
 #include "metadata/protocol/sync_report.h"
@@ -265,8 +266,9 @@ struct WriteData {
   std::optional<WriteProgress> progress;  ///< Beside the inode: is published with the data.
   std::optional<ByteMask> mask;           ///< The bytes outside it keep their stored values.
   bool may_use_reserve = false;  ///< It is admitted like an overwrite, although it adds data.
+  std::optional<DataCondition> condition;  ///< Unless it holds, the request fails with ECANCELED.
 
-  bool is_valid() const { return !mask || update.range.end - update.range.begin <= kMaxIoSize; }
+  bool is_valid() const { return (!mask && !condition) || count_data_bytes() <= kMaxIoSize; }
   Space estimate_space() const {
     return estimate_block_space(update.blocks) + estimate_metadata_space();
   }

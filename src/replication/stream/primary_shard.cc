@@ -191,6 +191,14 @@ void PrimaryShard::expose_pending_data() {
   }
 }
 
+bool PrimaryShard::has_pending_update(FileRange range) const {
+  return std::ranges::any_of(pending_, [&](const PendingMutation& pending) {
+    return std::ranges::any_of(pending.message.mutation.data, [&](const DataUpdate& update) {
+      return update.range.overlaps(range);
+    });
+  });
+}
+
 bool PrimaryShard::has_skipped(FileRange range) const {
   return std::ranges::any_of(replica_->get_skipped_ranges(),
                              [&](const FileRange& skipped) { return skipped.overlaps(range); });

@@ -49,6 +49,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   bool is_deposed() const { return is_deposed_; }
   uint64_t get_last_sequence() const { return committed_ + pending_.size(); }
   bool has_pending_mutations() const { return !pending_.empty(); }
+  /// Returns whether an uncommitted mutation writes or erases a part of `range`.
+  bool has_pending_update(FileRange range) const;
 
   /// These return kNotServing if the term ends first.
   Task<Status> wait_until_open();

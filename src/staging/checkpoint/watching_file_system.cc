@@ -201,6 +201,18 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     });
   }
 
+  Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                             WriteCondition condition) override {
+    if (const std::optional<FileId> file = find_watched_file(handle); file && condition.mask) {
+      tails_.record_other_change(*file);
+    } else if (file && !bytes.empty()) {
+      tails_.record_write(*file, handle, {offset, offset + bytes.size()}, false);
+    }
+    return run_write(handle, offset, bytes.size(), !bytes.empty(), [=, this] {
+      return get_target().write_file_if(handle, offset, bytes, condition);
+    });
+  }
+
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
                                      std::optional<ByteRange>* stored_prefix) override {
     const std::optional<FileId> file = find_watched_file(handle);

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "base/condition.h"
+
+namespace mayfly {
+
+/// One system call that may consist of several `FileSystem::append_file`. From its first append on
+/// it has the file's *turn*: the appends of other nodes wait until it has ended.
+struct AppendCall {
+  /// Starts to find out whether the call has ended. It is called once, if another node waits.
+  std::function<void()> request_end;
+  bool may_continue = true;   ///< Another append may follow the present one.
+  uint64_t first_serial = 0;  ///< Of its first `ReserveAppend`, or 0.
+  bool has_ended = false;
+  Condition ended;
+
+  void mark_ended() {
+    has_ended = true;
+    ended.notify_all();
+  }
+};
+
+}  // namespace mayfly
