@@ -11,6 +11,7 @@
 #include "client/library/file.h"
 #include "client/library/interrupted_calls.h"
 #include "client/library/rename.h"
+#include "frontend/fuse/mount/reopen_interface.h"
 
 using mayfly::FileDescriptor;
 using mayfly::client::CallScope;
@@ -87,6 +88,8 @@ int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file) {
   void* const memory = std::malloc(sizeof(mayfly_file));
   if (memory == nullptr) return -ENOMEM;
   mayfly_file& opened = *new (memory) mayfly_file;
+  // The descriptor is never mapped.
+  if (mayfly::accepts_direct_open_flag(flags)) flags |= mayfly::kDirectOpenFlag;
   const int descriptor = call_kernel(
       [&] { return static_cast<int>(TEMP_FAILURE_RETRY(::open(path, flags | O_CLOEXEC, mode))); });
   if (descriptor < 0) {

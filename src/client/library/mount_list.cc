@@ -18,9 +18,9 @@ std::string_view take_token(std::string_view& text, char separator) {
   return token;
 }
 
-unsigned parse_number(std::string_view text) {
+unsigned parse_number(std::string_view text, int base = 10) {
   unsigned number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number);
+  std::from_chars(text.data(), text.data() + text.size(), number, base);
   return number;
 }
 
@@ -46,6 +46,8 @@ void MountList::parse_line(std::string_view line) {
   std::string_view numbers = take_token(line, ' ');
   const unsigned major_number = parse_number(take_token(numbers, ':'));
   const dev_t device = makedev(major_number, parse_number(take_token(numbers, ':')));
+  take_token(line, ' ');
+  const std::string_view directory = take_token(line, ' ');
   constexpr std::string_view kTypeField = " - fuse.mayfly ";
   const size_t type_offset = line.find(kTypeField);
   if (type_offset == std::string_view::npos) return;
@@ -58,7 +60,22 @@ void MountList::parse_line(std::string_view line) {
   char* const socket_name = text_.data() + text_size_;
   std::ranges::copy(source, socket_name);
   text_size_ += source.size();
-  entries_[entry_count_++] = {device, {socket_name, source.size()}};
+  entries_[entry_count_++] = {device, {socket_name, source.size()}, store_directory(directory)};
+}
+
+/// `field` has a backslash and three octal digits for each special character.
+std::string_view MountList::store_directory(std::string_view field) {
+  constexpr size_t kEscapeLength = 4;
+  if (text_size_ + field.size() >= text_.size()) return {};
+  const char* const begin = text_.data() + text_size_;
+  while (!field.empty()) {
+    const bool is_escape = field[0] == '\\' && field.size() >= kEscapeLength;
+    text_[text_size_++] =
+        is_escape ? static_cast<char>(parse_number({&field[1], kEscapeLength - 1}, 8)) : field[0];
+    field.remove_prefix(is_escape ? kEscapeLength : 1);
+  }
+  text_[text_size_] = '\0';
+  return {begin, &text_[text_size_++]};
 }
 
 }  // namespace mayfly::client

@@ -11,6 +11,7 @@ namespace mayfly::client {
 struct MountEntry {
   dev_t device = 0;
   std::string_view socket_name;
+  std::string_view directory;  ///< Followed by a null character, or empty for lack of room.
 };
 
 /// Parses /proc/self/mountinfo without allocating. It keeps one entry for each device of a Mayfly
@@ -27,11 +28,12 @@ class MountList {
 
  private:
   void parse_line(std::string_view line);
+  std::string_view store_directory(std::string_view field);
 
   size_t entry_count_ = 0;
   size_t text_size_ = 0;
   std::array<MountEntry, kMaxMountCount> entries_;
-  std::array<char, 128 * kMaxMountCount> text_ = {};
+  std::array<char, 256 * kMaxMountCount> text_ = {};
   std::array<char, 4096> input_ = {};
   std::array<char, 4096> line_ = {};  ///< Longer lines lose their last fields.
 };

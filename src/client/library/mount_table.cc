@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <cstring>
+
 #include "client/library/call_scope.h"
 #include "client/library/clock.h"
 #include "client/library/mount_list.h"
@@ -98,6 +100,20 @@ std::optional<InodeIdentity> identify_store_file(int descriptor) {
 
 std::optional<InodeIdentity> identify_store_path(int directory, const char* path) {
   return identify_store_inode(directory, path, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT);
+}
+
+bool has_mount_point_prefix(const char* path) {
+  const auto is_prefix = [path](const MountEntry& mount) {
+    const std::string_view directory = mount.directory;
+    return !directory.empty() && std::strncmp(path, directory.data(), directory.size()) == 0 &&
+           path[directory.size()] == '/';
+  };
+  return has_mounts() && std::ranges::any_of(mount_list.get_entries(), is_prefix);
+}
+
+const char* get_mount_point(dev_t device) {
+  const MountEntry* const mount = find_mount_of_device(device);
+  return mount == nullptr || mount->directory.empty() ? "" : mount->directory.data();
 }
 
 Connection* connect_to_device(dev_t device) {

@@ -10,7 +10,10 @@
 #include <cstdio>
 
 #include "client/preload/descriptor_table.h"
+#include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
+#include "client/preload/mapping_calls.h"
+#include "client/preload/mapping_writebacks.h"
 #include "client/preload/revalidation.h"
 
 namespace mayfly::preload {
@@ -114,7 +117,8 @@ MAYFLY_INTERPOSE(int, fcntl, int descriptor, int command, ...) {
     return duplicate_to_free_number(descriptor, forward);
   }
   if (!revalidate_for_lock(descriptor, command, argument)) return -1;
-  return forward_unless_private(descriptor, forward);
+  const int result = forward_unless_private(descriptor, forward);
+  return command == F_GETFL ? hide_direct_open_flag(descriptor, result) : result;
 }
 MAYFLY_ALIAS(fcntl64, fcntl);
 
@@ -139,6 +143,12 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       return wrap_close_range(get_integer(0), get_integer(1), get_integer(2));
     case SYS_dup3:
       return wrap_dup3(get_integer(0), get_integer(1), get_integer(2));
+    case SYS_mmap:
+      return map_with_system_call({std::bit_cast<void*>(values[0]), static_cast<size_t>(values[1]),
+                                   get_integer(2), get_integer(3), get_integer(4), values[5]});
+    case SYS_munmap:
+      write_back_mappings(std::bit_cast<void*>(values[0]), values[1]);
+      break;
     case SYS_io_submit:
       if (!revalidate_for_reads(get_integer(1), std::bit_cast<iocb**>(values[2]))) return -1;
       break;

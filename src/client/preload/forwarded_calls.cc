@@ -1,14 +1,11 @@
 // The replacements of the calls that the kernel serves after a preparation.
 
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include "client/library/interrupted_calls.h"
-#include "client/preload/append_mapping.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 #include "client/preload/revalidation.h"
-#include "client/preload/shared_mappings.h"
 
 namespace mayfly::preload {
 namespace {
@@ -33,29 +30,6 @@ void prepare_message(int socket) {
 }
 
 }  // namespace
-
-MAYFLY_INTERPOSE(void*, mmap, void* address, size_t length, int protection, int flags,
-                 int descriptor, off_t offset) {
-  void* result = next_mmap(address, length, protection, flags, descriptor, offset);
-  if (result == MAP_FAILED && errno == ENODEV)
-    result = map_append_descriptor({address, length, protection, flags, descriptor, offset});
-  if (result != MAP_FAILED && (protection & PROT_WRITE) != 0 &&
-      (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED &&
-      client::is_regular_store_file(descriptor)) {
-    record_shared_mapping(result, length);
-  }
-  return result;
-}
-MAYFLY_ALIAS(mmap64, mmap);
-
-// The last parameter is optional, and libc reads it only for the flags that need it.
-MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length, int flags,
-                 void* new_address) {
-  void* const result = next_mremap(address, length, new_length, flags, new_address);
-  if (result != MAP_FAILED && may_overlap_shared_mapping(address, 1))
-    record_shared_mapping(result, new_length);
-  return result;
-}
 
 MAYFLY_INTERPOSE(int, ftruncate, int descriptor, off_t size) {
   return client::retry_interrupted_call(descriptor,

@@ -6,6 +6,7 @@
 
 #include "client/library/rename.h"
 #include "client/preload/descriptor_table.h"
+#include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
 
 namespace mayfly::preload {
@@ -13,7 +14,8 @@ namespace {
 
 bool needs_mode(int flags) { return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE; }
 
-int finish_open(int descriptor) {
+int finish_open(int descriptor, int flags) {
+  finish_direct_open(descriptor, flags);
   track_descriptor(descriptor);
   return descriptor;
 }
@@ -25,7 +27,8 @@ MAYFLY_INTERPOSE(int, open, const char* path, int flags, ...) {
   va_start(arguments, flags);
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
-  return finish_open(next_open(path, flags, mode));
+  flags = add_direct_open_flag(AT_FDCWD, path, flags);
+  return finish_open(next_open(path, flags, mode), flags);
 }
 MAYFLY_ALIAS(open64, open);
 
@@ -34,7 +37,8 @@ MAYFLY_INTERPOSE(int, openat, int directory, const char* path, int flags, ...) {
   va_start(arguments, flags);
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
-  return finish_open(next_openat(directory, path, flags, mode));
+  flags = add_direct_open_flag(directory, path, flags);
+  return finish_open(next_openat(directory, path, flags, mode), flags);
 }
 MAYFLY_ALIAS(openat64, openat);
 

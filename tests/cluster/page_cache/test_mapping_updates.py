@@ -9,8 +9,7 @@ import pytest
 
 from support.client import Client, read_file
 from support.expected_failures import require_success
-from support.posix import (MIB, map_beyond_end, map_file, open_descriptor, run_in_parallel,
-                           uses_direct_reads)
+from support.posix import (MIB, map_beyond_end, map_file, open_descriptor, run_in_parallel)
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -150,10 +149,7 @@ def restore_mapped_bytes(remote_path):
         mapping.flush()
 
 
-def test_preloaded_read_into_an_outdated_page_is_stored(request, directories, paths):
-    if not uses_direct_reads(paths[0]):
-        request.applymarker(pytest.mark.xfail(
-            strict=True, raises=AssertionError, reason="a cached read is a plain store"))
+def test_preloaded_read_into_an_outdated_page_is_stored(directories, paths):
     for name in ("file", "source"):
         (directories[0] / name).write_bytes(b"old")
     with Client(directories[1], PRELOAD_PREFIX) as client:

@@ -31,6 +31,8 @@ PAGE_CACHE_TESTS = {
 # In a guest of their own, so that neither group nears the guest's timeout.
 VISIBILITY_TESTS = {
     "page_cache/test_shared_extensions.py": ["write_has_added", "holder_of_the_inode_lock"],
+    "preload/test_direct_descriptors.py": ["bypasses_the_page_cache and fopen_truncate",
+                                           "keep_fcntl_locks", "after_the_mapping_ends"],
     "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
     "semantics/test_growing_files.py": ["each_unflushed_write and fuse"],
     "semantics/test_posix_directory_times.py": ["every_change_of_an_entry"],

@@ -25,6 +25,7 @@ TEST(MountListTest, DecodesEntriesAfterLongLines) {
   ASSERT_EQ(list->get_entries().size(), 1);
   const MountEntry& mount = list->get_entries()[0];
   EXPECT_EQ(mount.socket_name, "mayfly-12");
+  EXPECT_EQ(mount.directory, "/mnt/a b\\");
   EXPECT_EQ(mount.device, makedev(0, 51));
 }
 

@@ -3,8 +3,10 @@
 #include <unistd.h>
 
 #include <concepts>
+#include <cstring>
 
 #include "frontend/fuse/mount/client_interface.h"
+#include "frontend/fuse/mount/reopen_interface.h"
 #include "frontend/fuse/operations/lock_conversion.h"
 
 namespace mayfly {
@@ -296,8 +298,16 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     post_request(request, &WriteGuard::release_file, *info);
   };
+}
+
+void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
   callbacks.ioctl = [](fuse_req_t request, fuse_ino_t inode, unsigned command, void* argument,
-                       fuse_file_info* info, unsigned flags, auto...) {
+                       fuse_file_info* info, unsigned flags, const void* input, size_t input_size,
+                       size_t) {
+    if (uint64_t number = 0; command == kWriteBackCommand && input_size == sizeof(number)) {
+      std::memcpy(&number, input, sizeof(number));
+      return post_request(request, &FileOperations::write_back_mappings, number);
+    }
     if (command == kLockDirectoryCommand && (flags & FUSE_IOCTL_DIR) != 0) {
       return post_request(request, &NamespaceOperations::lock_directory,
                           get_file_id(request, inode), info->fh,
@@ -337,6 +347,7 @@ fuse_lowlevel_ops make_fuse_callbacks() {
   add_attribute_callbacks(callbacks);
   add_directory_callbacks(callbacks);
   add_file_callbacks(callbacks);
+  add_ioctl_callback(callbacks);
   add_lock_callbacks(callbacks);
   return callbacks;
 }

@@ -57,6 +57,12 @@ void send_errno(fuse_req_t request, int code) {
 
 }  // namespace
 
+uint32_t encode_open_flags(const OpenReply& reply) {
+  // FOPEN_PARALLEL_DIRECT_WRITES would deadlock: an open by `PrivateFiles` waits in the kernel for
+  // such writes, whose replies can wait for that open.
+  return (reply.drops_pages ? 0 : FOPEN_KEEP_CACHE) | (reply.is_direct ? FOPEN_DIRECT_IO : 0);
+}
+
 size_t get_encoded_size(const DirectoryEntry& entry) {
   return ::fuse_add_direntry(nullptr, nullptr, 0, entry.name.c_str(), nullptr, 0);
 }
@@ -94,17 +100,15 @@ void FuseRequest::send_reply(const SymlinkReply& reply) {
 }
 
 void FuseRequest::send_reply(const OpenReply& reply) {
-  // FOPEN_PARALLEL_DIRECT_WRITES would deadlock: an open by `PrivateFiles` waits in the kernel for
-  // such writes, whose replies can wait for that open.
-  fuse_open_out opened = {.fh = reply.handle, .open_flags = FOPEN_KEEP_CACHE};
-  if (reply.is_direct) opened.open_flags |= FOPEN_DIRECT_IO;
+  const fuse_open_out opened = {reply.handle, encode_open_flags(reply)};
   ::fuse_reply_buf(request_.release(), reinterpret_cast<const char*>(&opened), sizeof(opened));
 }
 
 void FuseRequest::send_reply(const CreateReply& reply) {
   const fuse_entry_param entry = make_entry(reply);
-  const fuse_file_info file = {
-      .direct_io = reply.opened.is_direct, .keep_cache = 1, .fh = reply.opened.handle};
+  const fuse_file_info file = {.direct_io = reply.opened.is_direct,
+                               .keep_cache = !reply.opened.drops_pages,
+                               .fh = reply.opened.handle};
   ::fuse_reply_create(request_.release(), &entry, &file);
 }
 

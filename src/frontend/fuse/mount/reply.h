@@ -25,7 +25,11 @@ struct SymlinkReply {
 struct OpenReply {
   uint64_t handle = 0;
   bool is_direct = false;  ///< `read` and `write` bypass the page cache.
+  /// Enterprise Linux before 8.10 keeps the pages after O_TRUNC unless the reply drops them.
+  bool drops_pages = false;
 };
+
+uint32_t encode_open_flags(const OpenReply& reply);
 
 struct CreateReply : EntryReply {
   OpenReply opened;

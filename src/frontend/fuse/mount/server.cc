@@ -12,6 +12,7 @@
 #include "frontend/fuse/mount/lease_monitor.h"
 #include "frontend/fuse/mount/message.h"
 #include "frontend/fuse/mount/private_files.h"
+#include "frontend/fuse/mount/reopened_files.h"
 #include "fs/cache/file_cache.h"
 
 namespace mayfly {
@@ -88,6 +89,7 @@ class SessionServer final : public FuseServer {
                   }),
         names_(executor, file_system, resolver_, page_cache_, client_memory),
         files_(file_system, resolver_, page_cache_, &inspector_),
+        reopened_files_(executor, device, files_),
         direct_reads_(executor, file_system, files_, page_cache_, notifier_, inspector_),
         write_guard_(file_system, files_, names_, page_cache_, private_files_, inspector_),
         nodes_(budget.front_end_bytes / kNodeMemoryDivisor),
@@ -136,7 +138,9 @@ class SessionServer final : public FuseServer {
   }
 
   void process_message(std::span<std::byte> message) {
-    if (notifier_.process_message(message) || private_files_.process_message(message)) return;
+    if (notifier_.process_message(message) || private_files_.process_message(message) ||
+        reopened_files_.process_message(message))
+      return;
     if (offers_direct_mappings(message)) {
       if (should_use_direct_reads()) files_.enable_direct_reads();
       should_accept_direct_mappings = true;
@@ -154,6 +158,7 @@ class SessionServer final : public FuseServer {
   PathResolver resolver_;
   NamespaceOperations names_;
   FileOperations files_;
+  ReopenedFiles reopened_files_;
   DirectReads direct_reads_;
   WriteGuard write_guard_;
   DirectoryNodes nodes_;

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 
 #include "frontend/fuse/mount/kernel_version.h"
+#include "frontend/fuse/mount/reopen_interface.h"
 #include "frontend/fuse/operations/allocation_mode.h"
 #include "frontend/fuse/operations/read_destination.h"
 #include "fs/api/client.h"
+#include "fs/api/posix_attributes.h"
 
 namespace mayfly {
 
@@ -298,6 +300,16 @@ bool FileOperations::has_handle(FileId file, FileHandle handle) const {
   return found != files_.end() && found->second.id == file;
 }
 
+bool FileOperations::needs_cached_descriptor(KernelFile file) const {
+  const bool is_readable = !file.is_writable || file.is_read_write;
+  return is_readable && file.is_direct && (!uses_direct_reads_ || may_be_mapped(file.id));
+}
+
+Task<Result<IoctlReply>> FileOperations::write_back_mappings(uint64_t inode_number) {
+  co_await page_cache_.update_mount(decode_inode_number(inode_number), MountAction::kWriteBack);
+  co_return IoctlReply();
+}
+
 /// A process may have closed the file, stored into its mapping and exited.
 Task<Status> FileOperations::collect_unmapped_stores(KernelFile file, int flags) {
   CO_RETURN_IF_ERROR(co_await file_system_.update_mounts(file.id, MountAction::kWriteBack));
@@ -313,12 +325,15 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
   const bool is_append = access_mode != O_RDONLY && (flags & O_APPEND) != 0;
   // The page cache would split an append at page boundaries.
   const bool has_direct_writes = is_append || access_mode == O_WRONLY;
-  const KernelFile file = {.id = opened.attributes.id,
-                           .handle = opened.handle,
-                           .is_writable = access_mode != O_RDONLY,
-                           .is_read_write = access_mode == O_RDWR,
-                           .is_append = is_append,
-                           .is_direct = uses_direct_reads_ || has_direct_writes};
+  const bool is_requested_direct =
+      (flags & kDirectOpenFlag) != 0 && accepts_direct_open_flag(flags);
+  const KernelFile file = {
+      .id = opened.attributes.id,
+      .handle = opened.handle,
+      .is_writable = access_mode != O_RDONLY,
+      .is_read_write = access_mode == O_RDWR,
+      .is_append = is_append,
+      .is_direct = uses_direct_reads_ || has_direct_writes || is_requested_direct};
   files_.emplace(file.handle.value, file);
   const bool is_empty =
       (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));
@@ -329,7 +344,7 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
     added = co_await collect_unmapped_stores(file, flags);
   if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);
   if (has_emptied_file) writers_.record_emptying(file.handle);
-  if (added) co_return OpenReply{file.handle.value, file.is_direct};
+  if (added) co_return OpenReply{file.handle.value, file.is_direct, (flags & O_TRUNC) != 0};
   std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
   co_return added.get_error();
 }

@@ -21,7 +21,8 @@ namespace mayfly {
 /// The FUSE operations on regular files. Methods run on the executor.
 ///
 /// From Linux 6.6, `read` and `write` bypass the page cache. Older kernels cannot map such a
-/// descriptor, so there O_RDONLY, and O_RDWR without O_APPEND, use the page cache.
+/// descriptor, so there O_RDONLY, and O_RDWR without O_APPEND, use the page cache, unless the
+/// client library has opened them with `kDirectOpenFlag`.
 class FileOperations final : public KernelFiles {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache,
@@ -42,6 +43,15 @@ class FileOperations final : public KernelFiles {
   bool uses_direct_reads() const { return uses_direct_reads_; }
 
   KernelFile get_file(const fuse_file_info& info) const { return files_.at(info.fh); }
+
+  /// Returns whether the kernel would refuse to map `file`, or drop pages that may be pinned.
+  bool needs_cached_descriptor(KernelFile file) const;
+
+  /// Records that a descriptor that bypasses the page cache replaces that of `handle`.
+  void mark_direct(FileHandle handle) { files_.at(handle.value).is_direct = true; }
+
+  /// Serves `kWriteBackCommand`.
+  Task<Result<IoctlReply>> write_back_mappings(uint64_t inode_number);
 
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
   Task<Result<Attributes>> get_open_file_attributes(Caller caller, fuse_file_info info);

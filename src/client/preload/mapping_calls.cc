@@ -1,0 +1,110 @@
+// The replacements of the calls that create and remove mappings.
+//
+// A mapping of a descriptor that bypasses the page cache drops all pages of its file, even pinned
+// ones, and before Linux 6.6 it cannot be shared. So the library maps a second descriptor.
+
+#include "client/preload/mapping_calls.h"
+
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+
+#include <bit>
+
+#include "client/library/mount_table.h"
+#include "client/preload/interpose.h"
+#include "client/preload/mapping_writebacks.h"
+#include "client/preload/reopen.h"
+#include "client/preload/shared_mappings.h"
+
+namespace mayfly::preload {
+namespace {
+
+/// Returns `map_descriptor` for a descriptor that uses the page cache, if `descriptor` needs one.
+void* map_cached_descriptor(int descriptor, auto map_descriptor) {
+  const int reopened = open_mapping_descriptor(descriptor);
+  if (reopened < 0) return map_descriptor(descriptor);
+  void* const result = map_descriptor(reopened);
+  const int error = errno;
+  call_kernel(SYS_close, reopened);
+  errno = error;
+  return result;
+}
+
+bool is_fuse_descriptor(int descriptor) {
+  const int saved_errno = errno;
+  struct statfs status = {};
+  const bool is_fuse = ::fstatfs(descriptor, &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+  errno = saved_errno;
+  return is_fuse;
+}
+
+/// `map_descriptor` makes the call of `request` with another descriptor.
+void* create_mapping(const MappingRequest& request, auto map_descriptor) {
+  const int descriptor = request.descriptor;
+  if ((request.flags & MAP_ANONYMOUS) != 0 || descriptor < 0) return map_descriptor(descriptor);
+  const std::optional<client::InodeIdentity> file = client::identify_store_file(descriptor);
+  if (!file || file->type != S_IFREG) {
+    void* const result = map_descriptor(descriptor);
+    // The descriptor may come from a mount that this process does not know.
+    return result == MAP_FAILED && errno == ENODEV && is_fuse_descriptor(descriptor)
+               ? map_cached_descriptor(descriptor, map_descriptor)
+               : result;
+  }
+  void* const result = map_cached_descriptor(descriptor, map_descriptor);
+  if (result != MAP_FAILED && (request.protection & PROT_WRITE) != 0 &&
+      (request.flags & MAP_SHARED) != 0) {
+    record_shared_mapping(result, request.length);
+    track_writable_mapping(result, request.length, *file);
+  }
+  return result;
+}
+
+[[gnu::destructor]] void write_back_all_mappings() {
+  // The mappings of a child of `vfork` are those of its parent.
+  if (client::CallScope::is_available()) write_back_mappings(nullptr, SIZE_MAX);
+}
+
+}  // namespace
+
+long map_with_system_call(const MappingRequest& request) {
+  return std::bit_cast<long>(create_mapping(request, [&](long descriptor) {
+    return std::bit_cast<void*>(libc_syscall(SYS_mmap, request.address, request.length,
+                                             long{request.protection}, long{request.flags},
+                                             descriptor, request.offset));
+  }));
+}
+
+MAYFLY_INTERPOSE(void*, mmap, void* address, size_t length, int protection, int flags,
+                 int descriptor, off_t offset) {
+  return create_mapping({address, length, protection, flags, descriptor, offset}, [&](int mapped) {
+    return next_mmap(address, length, protection, flags, mapped, offset);
+  });
+}
+MAYFLY_ALIAS(mmap64, mmap);
+
+// The last parameter is optional, and libc reads it only for the flags that need it.
+MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length, int flags,
+                 void* new_address) {
+  void* const result = next_mremap(address, length, new_length, flags, new_address);
+  if (result != MAP_FAILED && may_overlap_shared_mapping(address, 1)) {
+    record_shared_mapping(result, new_length);
+    track_moved_mapping(address, result, new_length);
+  }
+  return result;
+}
+
+MAYFLY_INTERPOSE(int, munmap, void* address, size_t length) {
+  write_back_mappings(address, length);
+  return next_munmap(address, length);
+}
+
+MAYFLY_INTERPOSE(void, _exit, int status) {
+  write_back_all_mappings();
+  next__exit(status);
+}
+MAYFLY_ALIAS(_Exit, _exit);
+
+}  // namespace mayfly::preload

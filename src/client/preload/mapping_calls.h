@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/types.h>
+
+namespace mayfly::preload {
+
+/// The arguments of `mmap`.
+struct MappingRequest {
+  void* address = nullptr;
+  size_t length = 0;
+  int protection = 0;
+  int flags = 0;
+  int descriptor = -1;
+  off_t offset = 0;
+};
+
+/// Serves `syscall(SYS_mmap, ...)`, with which UCX replaces libc's function.
+long map_with_system_call(const MappingRequest& request);
+
+}  // namespace mayfly::preload
