@@ -10,6 +10,7 @@
 #include "staging/archive/path_aliases.h"
 #include "staging/archive/posix_archive.h"
 #include "staging/checkpoint/checkpoint_commit.h"
+#include "staging/checkpoint/enclosing_stage_in.h"
 #include "staging/checkpoint/input_history.h"
 #include "staging/checkpoint/linked_inputs.h"
 #include "staging/job/drain_plan.h"
@@ -243,46 +244,39 @@ Status JobStaging::stage_in() {
   return status;
 }
 
-/// A `CheckpointInputs::RemoteLister`. The stage-in itself reports the paths that fail.
-Result<std::vector<std::string>> JobStaging::list_input_files(Transfer stage_in,
-                                                              const std::string& directory) const {
+/// The stage-in itself reports the paths that fail.
+Result<std::vector<FileRecord>> JobStaging::list_input_files(Transfer stage_in,
+                                                             const std::string& directory) const {
   const StagingClientOptions options = make_client_options();
+  reserve_report_paths(stage_in, arguments_);
   ASSIGN_OR_RETURN(const MountSurvey survey,
                    survey_store_nodes(store_, stage_in.archive_directory, options));
   stage_in.mount = survey.mount;
-  std::vector<std::string> paths;
-  const auto add_path = [&](const ReportEvent& event) {
+  std::vector<FileRecord> records;
+  const auto add_record = [&](const ReportEvent& event) {
     const auto* record = std::get_if<FileRecord>(&event);
-    if (record != nullptr && !record->error && record->path != directory)
-      paths.push_back(strip_directory(record->path, directory));
+    if (record != nullptr && !record->error) records.push_back(*record);
   };
   RETURN_IF_ERROR(staging::run_job(
       make_daemon_connector(store_),
       {.transfer = stage_in, .mode = staging::JobMode::kDryRun, .selected_paths = {directory}},
-      options, {.on_event = add_path}));
-  return paths;
+      options, {.on_event = add_record}));
+  return records;
 }
 
-/// Keeps `stage_ins` from bringing back what the commits have replaced or removed.
 Status JobStaging::exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
-                                            const std::vector<Transfer>& restores) {
-  CheckpointInputs::RemoteLister list_remotely;
-  if (store_.get_local_nodes().empty())
-    list_remotely = std::bind_front(&JobStaging::list_input_files, this);
-  for (Transfer& checkpoint : plan_.transfers) {
-    if (!checkpoint.is_checkpoint) continue;
-    ASSIGN_OR_RETURN(CheckpointInputs listed_inputs,
-                     CheckpointInputs::list_inputs(checkpoint, stage_ins, list_remotely));
-    CheckpointInputs& inputs = checkpoint_inputs_.emplace_back(std::move(listed_inputs));
-    inputs.track_empty_input(plan_.transfers);
-    checkpoint.input_digest = inputs.get_digest();
-    if (checkpoint.input_digest == 0 ||
-        std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) == 0)
-      continue;
-    ASSIGN_OR_RETURN(const auto manifest, load_manifest(checkpoint, plan_));
-    RETURN_IF_ERROR(inputs.exclude_restored_files(stage_ins, manifest));
+                                            const std::vector<Transfer>& restores) const {
+  for (Transfer& stage_in : stage_ins) {
+    exclude_checkpoint_sources(stage_in, plan_.transfers);
+    for (const Transfer& checkpoint : plan_.transfers) {
+      const auto directory = find_enclosed_checkpoint(stage_in, checkpoint);
+      if (!directory) continue;
+      ASSIGN_OR_RETURN(const auto files, list_input_files(stage_in, *directory));
+      const bool is_restored =
+          std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) != 0;
+      RETURN_IF_ERROR(exclude_enclosed_checkpoint(stage_in, checkpoint, files, is_restored));
+    }
   }
-  for (Transfer& stage_in : stage_ins) exclude_checkpoint_sources(stage_in, plan_.transfers);
   return {};
 }
 
@@ -413,14 +407,6 @@ Status JobStaging::prepare_stage_out() {
     // Without the history, a later attempt with other input refuses to replace these copies.
     std::ignore = staging::write_input_history(
         get_posix_archive(), get_control_directory(get_first_checkpoint(plan_)), copied_inputs_);
-  }
-  for (const CheckpointInputs& inputs : std::exchange(checkpoint_inputs_, {})) {
-    // A full archive must not prevent the job.
-    if (const Status status = inputs.save_listing(); !status) {
-      report_error(make_error(status.get_code(), "cannot list the input in the checkpoint: {}",
-                              status.get_error().to_string()),
-                   0);
-    }
   }
   drain_monitor_.emplace(drain_);
   return {};

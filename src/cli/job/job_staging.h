@@ -9,7 +9,6 @@
 #include "cli/output/store_status.h"
 #include "daemon/store_access.h"
 #include "staging/checkpoint/checkpoint_claim.h"
-#include "staging/checkpoint/checkpoint_inputs.h"
 #include "staging/job/plan_heartbeat.h"
 
 namespace mayfly {
@@ -66,10 +65,10 @@ class JobStaging {
  private:
   StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
-  Result<std::vector<std::string>> list_input_files(Transfer stage_in,
-                                                    const std::string& directory) const;
+  Result<std::vector<FileRecord>> list_input_files(Transfer stage_in,
+                                                   const std::string& directory) const;
   Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
-                                  const std::vector<Transfer>& restores);
+                                  const std::vector<Transfer>& restores) const;
   Status protect_earlier_results();
   Result<std::vector<Transfer>> prepare_restores();
   Result<std::vector<Transfer>> prepare_restores_with_retries();
@@ -85,7 +84,6 @@ class JobStaging {
   StageOutPlan plan_;
   std::vector<StagedInput> copied_inputs_;  ///< See staging/checkpoint/input_history.h.
   std::list<staging::CheckpointClaim> claims_;
-  std::vector<CheckpointInputs> checkpoint_inputs_;
   std::optional<StageInMonitor> stage_in_monitor_;
   std::unique_ptr<PlanHeartbeat> heartbeat_;
   DrainClient drain_;

@@ -23,6 +23,7 @@
 #include "launcher/mount_paths.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
+#include "staging/checkpoint/enclosing_stage_in.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly {
@@ -78,7 +79,9 @@ class Job {
     if (const int number = signals_.take_signal()) return get_signal_exit_code(number);
     if (!stage_in_status) {
       sampler_.take_final_sample();
-      return report_failure(summary_, stage_in_status.get_error(), kExitStageInFailed);
+      const bool is_refused = stage_in_status.get_code() == kSuppliesCheckpointFiles;
+      return report_failure(summary_, stage_in_status.get_error(),
+                            is_refused ? kExitUsage : kExitStageInFailed);
     }
 
     export_variables();

@@ -18,6 +18,11 @@
 namespace mayfly {
 namespace {
 
+FileOrigin get_file_origin(const OpenOptions& options) {
+  if (options.is_exclusive && !options.is_probe) return FileOrigin::kExclusive;
+  return options.truncates ? FileOrigin::kTruncated : FileOrigin::kUntruncated;
+}
+
 /// Turns the codes that only the protocol distinguishes into EIO. With `has_handle`, the caller
 /// cannot repeat its lookup, so ESTALE is one of them.
 template <typename T>
@@ -237,11 +242,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
-    const CreateEntry request{{directory, std::move(name)},
-                              FileType::kRegular,
-                              mode,
-                              "",
-                              !options.truncates || (options.is_exclusive && !options.is_probe)};
+    const CreateEntry request{
+        {directory, std::move(name)}, FileType::kRegular, mode, "", get_file_origin(options)};
     while (true) {
       Result<FileRef> created =
           co_await run_in_directory(directory, kChange, create_entry, std::cref(request));

@@ -125,6 +125,12 @@ Result<AppendRange> submit_range(MetadataOperation operation, const ReserveAppen
   return operation.attempt.submit_with_reply(std::move(mutation), range);
 }
 
+void record_append(Inode& inode, uint64_t offset) {
+  if (offset == 0 && inode.generation == 0) inode.origin = FileOrigin::kAppended;
+  if (inode.origin == FileOrigin::kTruncated && inode.emptied_generation == 0)
+    inode.origin = FileOrigin::kExtended;
+}
+
 Task<Result<AppendRange>> assign_range(MetadataOperation operation, const ReserveAppend& request) {
   // The record outlasts an append whose data is refused.
   if (!operation.shard.get_store().get_record(make_append_key(request.file).bytes)) {
@@ -138,7 +144,7 @@ Task<Result<AppendRange>> assign_range(MetadataOperation operation, const Reserv
   inode.append_end = offset + request.length;
   if (std::exchange(inode.append_sync_count, inode.sync_count) != inode.sync_count)
     inode.size_before_appends = offset;
-  inode.may_continue_file |= offset == 0 && inode.generation == 0;
+  record_append(inode, offset);
   const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
   raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
   Mutation mutation;

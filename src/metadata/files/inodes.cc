@@ -40,6 +40,7 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   inode.is_unwritten = size == 0 && (inode.needs_trim || inode.writers.size() > 1);
   ++inode.generation;
   if (size == 0) inode.emptied_generation = inode.generation;
+  if (size == 0) inode.origin = FileOrigin::kTruncated;
   add_trim(mutation, file, size);
 }
 
@@ -113,7 +114,7 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .type = inode.type,
                               .has_unclosed_writes = has_unclosed_writes(inode),
                               .has_atime = inode.atime_ns.has_value(),
-                              .may_continue_file = inode.may_continue_file,
+                              .origin = inode.origin,
                               .mode = inode.mode,
                               .size = inode.size,
                               .mtime_ns = inode.mtime_ns,

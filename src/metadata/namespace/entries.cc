@@ -127,7 +127,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
     inode.writer_syncs.push_back(
         {.writer = operation.get_sender(), .announced_serial = kCreationSerial});
     inode.sync_count = 0;
-    inode.may_continue_file = request.may_continue_file;
+    inode.origin = request.origin;
   }
   if (request.type == FileType::kDirectory) {
     inode.parent = request.name.directory;

@@ -24,6 +24,15 @@ inline constexpr uint64_t kMaxIoSize = kMiB;
 
 enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket };
 
+/// What a file's writers would have done with earlier contents under its name.
+enum class FileOrigin : uint8_t {
+  kTruncated,    ///< It was created with O_TRUNC, imported, or truncated to 0.
+  kExtended,     ///< The same, and appends have followed its first contents.
+  kExclusive,    ///< It was created with O_EXCL.
+  kUntruncated,  ///< It was created with neither flag.
+  kAppended,     ///< An append wrote its first byte, before any truncate.
+};
+
 /// How a writer has died. A truncate to 0 clears that mark, and so does the close of a node that
 /// has returned.
 enum class WriteInterruption : uint8_t {
@@ -56,9 +65,7 @@ struct Attributes {
   /// that is known to have died with the file open. It fills padding: IPC slots have no spare byte.
   bool has_unclosed_writes = false;
   bool has_atime = false;  ///< An `AttributeChange` has set it; reads do not.
-  /// Its creator would have kept the contents of an existing file: it has used O_EXCL or no
-  /// O_TRUNC, or an append wrote the first byte before any truncate.
-  bool may_continue_file = false;
+  FileOrigin origin = FileOrigin::kTruncated;
   uint32_t mode = 0;  ///< Permission bits, within `kModeMask`.
   uint64_t size = 0;
   int64_t mtime_ns = 0;

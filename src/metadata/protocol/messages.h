@@ -83,7 +83,7 @@ struct CreateEntry {
   FileType type = FileType::kRegular;
   uint32_t mode = 0;
   std::string symlink_target;
-  bool may_continue_file = false;  ///< See `Attributes`.
+  FileOrigin origin = FileOrigin::kTruncated;
 
   Space estimate_space() const {
     return estimate_metadata_space(name.name.size() + 2 * symlink_target.size());

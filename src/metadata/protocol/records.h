@@ -146,7 +146,7 @@ struct Inode {
   /// Since it was last emptied, the file had data and no unsynced writes before a write or a death.
   bool had_synced_data = false;
   uint32_t append_sync_count = 0;  ///< The `sync_count` at the last append or truncate.
-  bool may_continue_file = false;  ///< See `Attributes`.
+  FileOrigin origin = FileOrigin::kTruncated;
   std::optional<LocalRange> local_range;
   /// Until this is set, only the creator has written, and it may extend `local_range`.
   bool is_placement_final = false;
@@ -163,11 +163,13 @@ struct Inode {
   std::vector<NodeId> lost_writers;
   std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
   std::vector<NodeId> unclosed_writers;     ///< Evicted with `OpenState::kOpen`.
+  /// The nodes of those three lists whose mark a later writer has superseded. Each may return.
+  std::vector<NodeId> superseded_writers;
   bool has_killed_writer = false;
   bool has_killed_synced_writer = false;
-  uint32_t kill_count = 0;            ///< How often one of these five has recorded a death.
-  bool has_crashed_writer = false;    ///< The signal of a killed writer was no termination request.
-  bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
+  uint32_t kill_count = 0;           ///< How often a death has been recorded.
+  bool has_crashed_writer = false;   ///< The signal of a killed writer was no termination request.
+  bool has_superseded_kill = false;  ///< As `superseded_writers`, for a killed process.
 
   // Directories.
   FileId parent;

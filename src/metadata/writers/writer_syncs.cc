@@ -1,6 +1,7 @@
 #include "metadata/writers/writer_syncs.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/planted_bug.h"
@@ -27,7 +28,8 @@ bool has_only_synced_data(const Inode& inode) {
 bool erase_eviction(Inode& inode, NodeId node) {
   const bool was_lost = std::erase(inode.lost_writers, node) > 0;
   if (was_lost) count_sync(inode);
-  return std::erase(inode.unconfirmed_writers, node) > 0 || was_lost;
+  const bool was_superseded = std::erase(inode.superseded_writers, node) > 0;
+  return std::erase(inode.unconfirmed_writers, node) > 0 || was_lost || was_superseded;
 }
 
 /// Applies the report of a node that has returned. Returns whether that has cleared a record.
@@ -59,6 +61,21 @@ void erase_writer_sync(Inode& inode, LeasedNode writer) {
 void put_writer_sync(Inode& inode, const WriterSync& sync) {
   erase_writer_sync(inode, sync.writer);
   inode.writer_syncs.push_back(sync);
+}
+
+/// A paused node can still confirm its close, so the nodes keep their identities.
+void supersede_dead_writers(Inode& inode) {
+  const bool has_kill =
+      inode.has_superseded_kill || inode.has_killed_writer || inode.has_killed_synced_writer;
+  std::set<NodeId> nodes;
+  for (const auto* list : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers,
+                           &inode.superseded_writers}) {
+    nodes.insert(list->begin(), list->end());
+  }
+  clear_dead_writers(inode);
+  if (is_bug_planted("later_write_hides_dead_writer")) return;
+  inode.has_superseded_kill = has_kill;
+  inode.superseded_writers.assign(nodes.begin(), nodes.end());
 }
 
 }  // namespace
@@ -98,7 +115,8 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
 void begin_registration(Inode& inode, NodeId node, const SyncReport& report) {
   constexpr NodeId kRestartedNode{UINT32_MAX};
   if (report.open_serial != 0) return;
-  for (auto* nodes : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers}) {
+  for (auto* nodes : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers,
+                      &inode.superseded_writers}) {
     if (std::erase(*nodes, node) > 0 && std::ranges::count(*nodes, kRestartedNode) == 0) {
       nodes->push_back(kRestartedNode);
     }
@@ -146,7 +164,7 @@ WriteInterruption get_interruption(const Inode& inode) {
   if (inode.has_killed_writer) return has_crash ? kKilled : kTerminated;
   if (!inode.unconfirmed_writers.empty()) return kUnknown;
   if (has_death_after_sync(inode)) return has_crash ? kAfterSync : kTerminatedAfterSync;
-  return inode.has_superseded_death ? kSuperseded : kNone;
+  return inode.has_superseded_kill || !inode.superseded_writers.empty() ? kSuperseded : kNone;
 }
 
 bool has_dead_writer(const Inode& inode) {
@@ -172,7 +190,8 @@ void clear_dead_writers(Inode& inode) {
   inode.unconfirmed_writers.clear();
   inode.unclosed_writers.clear();
   inode.has_killed_writer = inode.has_killed_synced_writer = false;
-  inode.has_crashed_writer = inode.has_superseded_death = false;
+  inode.superseded_writers.clear();
+  inode.has_crashed_writer = inode.has_superseded_kill = false;
 }
 
 void apply_writer_change(Inode& inode, const AttributeChange& change) {
@@ -182,8 +201,7 @@ void apply_writer_change(Inode& inode, const AttributeChange& change) {
     inode.had_synced_data = false;
   }
   if (change.cleared_kill_count == inode.kill_count && has_dead_writer(inode)) {
-    clear_dead_writers(inode);
-    inode.has_superseded_death = !is_bug_planted("later_write_hides_dead_writer");
+    supersede_dead_writers(inode);
     count_sync(inode);
   }
   // The writer's data was still in its buffer.

@@ -17,7 +17,7 @@ Status check_closed(const Attributes& file, const Transfer& transfer) {
   if (file.has_writer) return Error{kFileNotClosed, "the file is open for writing"};
   if (file.has_lost_writer && is_bug_planted("staging_ignores_lost_writer")) return {};
   // A COMMAND that has succeeded has terminated the writer itself, as `multiprocessing.Pool` does.
-  if (transfer.accepts_unconfirmed_closes &&
+  if (transfer.has_command_succeeded &&
       (file.interruption == WriteInterruption::kTerminated ||
        file.interruption == WriteInterruption::kTerminatedAfterSync))
     return {};

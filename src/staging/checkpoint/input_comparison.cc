@@ -45,6 +45,8 @@ std::vector<std::string> list_input_paths(const Transfer& transfer, const std::s
   return paths;
 }
 
+bool may_continue_file(const Attributes& source) { return source.origin >= FileOrigin::kExclusive; }
+
 class InputComparison {
  public:
   InputComparison(WorkerContext& context, const Attempt& attempt, const Attributes& source,
@@ -53,7 +55,7 @@ class InputComparison {
 
   Task<Result<bool>> must_keep_file(const std::string& path,
                                     const std::vector<std::string>& input_paths) {
-    bool must_keep = source_.may_continue_file;
+    bool must_keep = may_continue_file(source_);
     CO_ASSIGN_OR_RETURN(const std::optional<ComparedFile> result, co_await find_file(path));
     if (!result) co_return must_keep;
     for (const std::string& input_path : input_paths) {
@@ -190,7 +192,7 @@ Task<Result<bool>> must_keep_result(WorkerContext& context, const Attempt& attem
   const Transfer& transfer = attempt.get_job().transfer;
   if (transfer.replaced_directory.empty()) co_return false;
   const std::vector<std::string> input_paths = list_input_paths(transfer, path, false);
-  if (input_paths.empty()) co_return source.may_continue_file;
+  if (input_paths.empty()) co_return may_continue_file(source);
   const ChecksumCache::Key key = ChecksumCache::make_key(source);
   InputComparison comparison(context, attempt, source,
                              checksum ? checksum : context.checksums.find_checksum(key));

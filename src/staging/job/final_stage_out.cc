@@ -59,7 +59,7 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
           .store_path = transfer.store_path,
           .filter = transfer.filter,
           .mount = transfer.mount,
-          .accepts_unconfirmed_closes = transfer.accepts_unconfirmed_closes,
+          .has_command_succeeded = transfer.has_command_succeeded,
           .store_mounts = transfer.store_mounts};
 }
 
@@ -658,7 +658,7 @@ Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& dri
   if (plan.transfers.empty()) co_return StageOutOutcome();
   // A COMMAND that has survived a node's death may have seen the close succeed.
   for (Transfer& transfer : plan.transfers)
-    transfer.accepts_unconfirmed_closes = plan.unfinished_cause.empty();
+    transfer.has_command_succeeded = plan.unfinished_cause.empty();
   FinalStageOut stage_out(std::move(plan), driver);
   co_return co_await stage_out.run_phases();
 }

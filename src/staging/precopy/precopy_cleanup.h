@@ -25,7 +25,7 @@ Result<std::vector<std::string>> list_visible_locations(Archive& archive,
 /// or final commit has failed. The last commit may need any precopy that it does not publish.
 inline bool keeps_precopies_for_restart(const Transfer& transfer) {
   return transfer.has_committed_precopies &&
-         (!transfer.accepts_unconfirmed_closes || transfer.is_last_commit_outdated);
+         (!transfer.has_command_succeeded || transfer.is_last_commit_outdated);
 }
 
 /// Durably removes `precopy_directory`, which ends the recovery of its precopies.

@@ -170,7 +170,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
       .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
                has_unconfirmed_entries_, context_.has_command_ended(), has_last_pass_failed_,
                confirmed_pass_, std::max(completed_pass_, first_pass_)}};
-  request.transfer.accepts_unconfirmed_closes = false;
+  request.transfer.has_command_succeeded = false;
   const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
@@ -339,7 +339,7 @@ Task<Duration> ResultDrain::estimate_remaining_time() {
   const auto copied_bytes = static_cast<double>(pass_progress_.copied_bytes + 1);
   const auto copied_file_count = static_cast<double>(pass_progress_.opened_file_count + 1);
   OpenJob request{.transfer = transfer_, .mode = JobMode::kBacklog};
-  request.transfer.accepts_unconfirmed_closes = false;
+  request.transfer.has_command_succeeded = false;
   request.transfer.is_fallback = true;  // The pass occupies the other pools.
   const Result<Totals> backlog = co_await context_.run_job(
       request, nullptr, [this](const Progress&) { return !context_.has_command_ended(); });

@@ -80,8 +80,8 @@ class DirectoryWalk {
   Task<bool> may_discard_outdated_precopies() const {
     const Transfer& transfer = attempt_.get_job().transfer;
     if (mode_ != JobMode::kCopy || transfer.precopy_directory.empty() ||
-        !transfer.accepts_unconfirmed_closes || has_other_failure_ ||
-        totals_.kept_precopy_count != 0 || totals_.open_file_count != 0) {
+        !transfer.has_command_succeeded || has_other_failure_ || totals_.kept_precopy_count != 0 ||
+        totals_.open_file_count != 0) {
       co_return false;
     }
     const auto checkpoints = co_await attempt_.call_archive(

@@ -96,9 +96,6 @@ bool match_rules(const std::vector<PathFilter::Rule>& rules, std::string_view pa
 bool is_selected(const PathFilter::Subtree& subtree, std::string_view path, bool is_directory) {
   if (path == subtree.path || !is_path_within(path, subtree.path)) return false;
   const std::string file = strip_directory(path, subtree.path);
-  for (const std::string& unselected : subtree.unselected_paths) {
-    if (is_path_within(file, unselected) || is_path_within(unselected, file)) return false;
-  }
   if (is_directory) return !subtree.has_unselected_entries;
   for (std::string entry = file; !entry.empty(); entry = get_parent_path(entry)) {
     if (match_rules(subtree.rules, entry, entry != file)) return false;

@@ -19,7 +19,6 @@ struct PathFilter {
   struct Subtree {
     std::string path;
     std::vector<Rule> rules;
-    std::vector<std::string> unselected_paths;  ///< Relative to `path`, with all below them.
     bool has_unselected_entries = false;  ///< Any directory may have one that `rules` exclude.
   };
 

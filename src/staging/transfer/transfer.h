@@ -49,12 +49,13 @@ struct Transfer {
   PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
   /// Of a checkpoint without declared instants: the longest time between two cuts, or 0.
   int64_t checkpoint_interval_ns = Duration(60s).count();
-  PathFilter allowed_unclosed;  ///< It excludes the files of the job's `--allow-unclosed`.
-  /// A stage-out publishes a file with `WriteInterruption::kTerminated`, with a warning.
-  bool accepts_unconfirmed_closes = true;
-  /// These two are set for the stage-outs of a resumed job. See staging/precopy/replaced_results.h.
+  PathFilter allowed_unclosed;        ///< It excludes the files of the job's `--allow-unclosed`.
+  bool has_command_succeeded = true;  ///< Or there is no COMMAND.
+  /// These three are set for the stage-outs of a resumed job. See
+  /// staging/precopy/replaced_results.h.
   std::string replaced_directory;
   std::vector<StagedInput> inputs;
+  std::vector<std::string> withheld_directories;  ///< See staging/report/withheld_results.h.
   /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
   /// fails the files that have them.
   std::vector<std::string> reserved_paths;
@@ -122,6 +123,7 @@ struct StageOutPlan {
   CommandEnding command_ending;
   std::optional<int64_t> send_time_ns;          ///< Of the heartbeat, on the owner's steady clock.
   std::string scheduler_job_id;                 ///< See `LockOwner`.
+  uint32_t scheduler_restart_count = 0;         ///< How often that job has been requeued.
   std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.
 };
 

@@ -467,6 +467,26 @@ TEST(InterruptionTest, ResumedNodeConfirmsItsClose) {
   EXPECT_EQ(file.collect_attributes().interruption, WriteInterruption::kNone);
 }
 
+TEST(InterruptionTest, ResumedNodeConfirmsItsCloseAfterALaterWriter) {
+  for (const bool has_killed_process : {false, true}) {
+    NewFile file;
+    const TestClient peer = file.cluster.get_client(kSpare);
+    file.write_at(0);
+    file.cluster.pause_and_evict(kClient);
+    if (has_killed_process) peer.set_attributes(file.id, {.marks_killed_writer = true}).get();
+    const FileHandle handle = peer.open_file(file.id, kWritable).get();
+    peer.write_file(handle, 1, "y").get();
+    peer.close_file(handle).get();
+    EXPECT_EQ(peer.call(&FileSystem::collect_attributes, file.id).get().interruption,
+              WriteInterruption::kSuperseded);
+    file.cluster.rejoin_node(kClient);
+    file.cluster.client.close_file(file.handle).get();
+    file.cluster.run_briefly();
+    EXPECT_EQ(file.collect_attributes().interruption,
+              has_killed_process ? WriteInterruption::kSuperseded : WriteInterruption::kNone);
+  }
+}
+
 TEST(InterruptionTest, OnlyAWriterThatOpensAfterTheLastKillClearsIt) {
   NewFile file;
   const TestClient peer = file.cluster.get_client(kSpare);
