@@ -1,6 +1,6 @@
 """Runs each stage on all usable nodes, and repeats the tasks whose outputs are missing.
 
-Only the outputs count, not the exit codes: srun can exit with 0 when a node dies under its tasks.
+Only the outputs count, not the exit codes: a step that loses a node has finished most tasks.
 This process never opens the shared directory, so it outlives the loss of its own node's mount.
 """
 

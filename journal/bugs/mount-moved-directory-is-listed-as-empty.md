@@ -8,8 +8,8 @@ State: fixed
 - **Cause:** the daemon applied the request to the name, but the kernel set `S_DEAD` on the inode that it had looked up. The
   lookup of `old` then returned that inode.
 - **Fix:** the request is conditional on that directory, and otherwise gives `ESTALE`, so that the kernel repeats the call.
-  It does so only once, so the repetition is unconditional. A directory that it may have marked gets a new node id at its next
-  lookup. [An old descriptor can still see the mark](mount-moved-directory-keeps-parent.md) after two such races in one call.
+  It does so only once, so a second difference gives `EBUSY`. At first the repetition was unconditional, which left the mark on old
+  descriptors after two such races in one call (`RepeatedCallsTest.OnlyTheKernelsDirectoryIsRemovedOrReplaced`).
 - **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_directory_is_listed_after_its_move_beside_a_removal`, and
   `DirectoryNodesTest.DirectoryThatTheKernelHasRemovedOrReplacedGetsAnAlias`.
 - **Cost:** none.

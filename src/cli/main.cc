@@ -11,14 +11,15 @@
 #include "cli/commands/s3_environment.h"
 #include "cli/commands/staging_commands.h"
 #include "cli/commands/status_commands.h"
-#include "cli/commands/task_prolog.h"
 #include "cli/exit_codes.h"
 #include "cli/job/run_job.h"
 #include "cli/output/store_status.h"
 #include "cli/output/text_output.h"
+#include "daemon/srun_link.h"
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/slurm_tasks.h"
+#include "launcher/srun_scripts.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "staging/archive/posix_archive.h"
@@ -121,15 +122,15 @@ int main(int argc, char** argv) {
   limit_thread_stack_size();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("mayfly"));
   std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
-  if (argc > 0 && std::filesystem::path(argv[0]).filename() == "srun") {
-    enable_task_prolog({argv + 1, argv + argc});
+  const std::filesystem::path name = std::filesystem::path(argc > 0 ? argv[0] : "").filename();
+  if (name == get_srun_link_path({}).filename()) {
     const Result<CommandLine> command = rewrite_srun_command({argv + 1, argv + argc});
     if (command) execute_program(*command);
-    return report_error(command.get_error(), kExitFailure);
+    return report_error(command.get_error(),
+                        command.get_code() == EHOSTDOWN ? kExitStoreFailed : kExitFailure);
   }
-  if (argc == 1) {
-    if (const std::optional<int> exit_code = run_task_prolog(argv[0])) return *exit_code;
-  }
+  if (name == get_srun_prolog_path({}).filename()) return run_srun_prolog({argv + 1, argv + argc});
+  if (name == get_srun_epilog_path({}).filename()) return run_srun_epilog({argv + 1, argv + argc});
   if (argc > 1 && std::string_view(argv[1]) == kSlurmTaskSubcommand) {
     const Status status = run_slurm_task({argv + 2, argv + argc});
     return status ? kExitSuccess : report_error(status.get_error(), kExitFailure);

@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "cluster/placement/view.h"
+#include "daemon/first_start.h"
 #include "daemon/launcher_loss.h"
 #include "daemon/mount_block.h"
 #include "daemon/node_checks.h"
-#include "daemon/running_marker.h"
 #include "daemon/srun_link.h"
 #include "runtime/tcp/socket.h"
 #include "staging/transfer/paths.h"
@@ -135,17 +135,13 @@ class BringUp {
 
   /// Ranks may be excluded only if no earlier store of this command line can be running on them.
   Status start_as_first_rank() {
-    const std::filesystem::path marker = get_running_marker_path(options_);
-    const Status marker_status = marker.empty() ? Status() : create_running_marker(marker);
-    if (!marker_status) min_node_count_ = 0;
+    const Status first_start =
+        min_node_count_ == 0 ? Status() : consume_first_start_file(options_.first_start_file);
+    if (!first_start) min_node_count_ = 0;
     Status status = start_with_all_ranks(*options_.rendezvous);
-    if (status || marker.empty()) return status;
-    if (marker_status) {
-      ::unlink(marker.c_str());
-      return status;
-    }
+    if (status || first_start) return status;
     return make_error(status.get_code(), "{}; --min-nodes does not apply: {}",
-                      status.get_error().to_string(), marker_status.get_error().to_string());
+                      status.get_error().to_string(), first_start.get_error().to_string());
   }
 
   /// The other ranks find a silent store later, at the rendezvous. Rank 0 cannot, so it repeats the
@@ -429,7 +425,6 @@ LocalNode::~LocalNode() {
   if (data_process) data_process->kill_process();
   if (should_abandon_mount && mount) mount->abandon();
   if (should_abandon_mount && state) state->abandon();
-  if (!should_abandon_mount && !running_marker.empty()) ::unlink(running_marker.c_str());
 }
 
 Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, const Secret& secret,
@@ -439,7 +434,6 @@ Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, c
   const Status status = bring_up->start_node();
   if (status) {
     node->should_abandon_mount = false;
-    node->running_marker = get_running_marker_path(options);
     return node;
   }
   std::optional<FileDescriptor> claim = bring_up->block_mount_if_excluded();

@@ -19,7 +19,6 @@ struct LocalNode {
   /// Is set if the store goes on and the node's applications may still run. The teardown then
   /// leaves the mount directory failing, until a successor mounts there or the store ends.
   bool should_abandon_mount = false;
-  std::filesystem::path running_marker;  ///< Is removed when the store ends, unless it is empty.
 };
 
 /// Starts this rank's node: with all other ranks, or, if the store is running already, as a new

@@ -66,8 +66,9 @@ struct DaemonOptions {
   NodeId rank;
   std::optional<Address> rendezvous;
   std::optional<Address> launch_monitor;
-  std::string secret_file;   ///< Empty for `kSecretVariable`.
-  bool is_detached = false;  ///< See daemon/launcher_loss.h.
+  std::string secret_file;       ///< Empty for `kSecretVariable`.
+  std::string first_start_file;  ///< See daemon/first_start.h.
+  bool is_detached = false;      ///< See daemon/launcher_loss.h.
 };
 
 }  // namespace mayfly

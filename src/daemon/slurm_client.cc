@@ -55,6 +55,12 @@ std::vector<std::string> split_words(const std::string& text) {
   return absl::StrSplit(text, absl::ByAnyChar(" \n"), absl::SkipEmpty());
 }
 
+/// Returns a line for each component of a heterogeneous job.
+Result<std::string> query_running_job_nodes() {
+  return run_client({"squeue", "--noheader", "--jobs=" + find_slurm_job().id,
+                     "--states=RUNNING,SUSPENDED", "--format=%N"});
+}
+
 }  // namespace
 
 Result<std::string> read_program_output(const CommandLine& words) { return run_client(words); }
@@ -70,14 +76,19 @@ SlurmJob find_slurm_job() {
   return job;
 }
 
-Result<Duration> query_kill_wait() {
+Result<std::string> query_slurm_setting(const std::string& name) {
   ASSIGN_OR_RETURN(const std::string text,
                    run_client({"scontrol", "show", "config"}, kConfigurationTimeout));
   const std::vector<std::string> words = split_words(text);  // "KillWait = 30 sec"
-  const auto name = std::ranges::find(words, "KillWait");
-  uint32_t seconds = 0;
-  if (words.end() - name > 2 && absl::SimpleAtoi(name[2], &seconds)) return Duration(seconds * 1s);
-  return Error{EPROTO, "scontrol printed no KillWait"};
+  const auto word = std::ranges::find(words, name);
+  if (words.end() - word > 2) return word[2];
+  return make_error(EPROTO, "scontrol printed no {}", name);
+}
+
+Result<Duration> query_kill_wait() {
+  ASSIGN_OR_RETURN(const std::string text, query_slurm_setting("KillWait"));
+  if (uint32_t seconds = 0; absl::SimpleAtoi(text, &seconds)) return Duration(seconds * 1s);
+  return make_error(EPROTO, "scontrol printed the KillWait {:?}", text);
 }
 
 Result<Duration> query_over_time_limit(const std::string& partition, const std::stop_token& stop) {
@@ -147,6 +158,24 @@ Result<std::vector<std::string>> query_node_names() {
     const std::set<std::string> remaining_names(current_names->begin(), current_names->end());
     std::erase_if(names, [&](const std::string& name) { return !remaining_names.contains(name); });
   }
+  return names;
+}
+
+Result<std::string> query_step_nodes() {
+  if (!get_variable("SLURM_HET_SIZE").empty()) return query_running_job_nodes();
+  const std::string option =
+      fmt::format("--steps={}.{}", find_slurm_job().id, get_variable("SLURM_STEP_ID"));
+  const Result<std::string> nodes = run_client({"squeue", "--noheader", option, "--format=%N"});
+  return nodes && !nodes->empty() ? nodes : query_running_job_nodes();
+}
+
+Result<std::vector<std::string>> query_lost_nodes(const std::string& node_list) {
+  ASSIGN_OR_RETURN(const std::string job_nodes, query_running_job_nodes());
+  if (job_nodes.empty() || job_nodes == node_list) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(const auto job_names, expand_node_list(job_nodes));
+  ASSIGN_OR_RETURN(auto names, expand_node_list(node_list));
+  const std::set<std::string> remaining_names(job_names.begin(), job_names.end());
+  std::erase_if(names, [&](const std::string& name) { return remaining_names.contains(name); });
   return names;
 }
 

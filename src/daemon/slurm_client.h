@@ -15,6 +15,9 @@ namespace mayfly {
 /// Returns the job of this process, from the environment.
 SlurmJob find_slurm_job();
 
+/// Returns the first word of the parameter `name` of slurm.conf.
+Result<std::string> query_slurm_setting(const std::string& name);
+
 /// Returns KillWait: the time from Slurm's SIGTERM to its SIGKILL.
 Result<Duration> query_kill_wait();
 
@@ -41,6 +44,13 @@ Result<std::vector<std::string>> expand_node_list(std::string node_list);
 
 /// Returns the nodes that this process's job still has or, if Slurm does not answer, had at first.
 Result<std::vector<std::string>> query_node_names();
+
+/// Returns an expression with the nodes of the step SLURM_STEP_ID. For a heterogeneous job, or a
+/// step that Slurm does not list, it has all nodes of the job.
+Result<std::string> query_step_nodes();
+
+/// Returns the nodes of `node_list` that this process's job has lost, unless the job is ending.
+Result<std::vector<std::string>> query_lost_nodes(const std::string& node_list);
 
 /// Returns the standard output of `words`, unless that program fails or times out.
 Result<std::string> read_program_output(const CommandLine& words);

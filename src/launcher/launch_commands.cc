@@ -10,6 +10,7 @@
 #include "daemon/slurm_client.h"
 #include "daemon/system.h"
 #include "launcher/slurm_tasks.h"
+#include "launcher/srun_options.h"
 
 namespace mayfly {
 namespace {
@@ -61,23 +62,6 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   for (const auto& [name, ports] :
        {std::pair("--ports", settings.ports), std::pair("--s3-ports", settings.s3_ports)}) {
     if (ports.first != 0) add_option(name, fmt::format("{}-{}", ports.first, ports.last));
-  }
-  return command;
-}
-
-CommandLine make_srun_command(const StepNodes& nodes) {
-  CommandLine command = {"srun",       "--job-name=mayfly", "--ntasks-per-node=1",
-                         "--mpi=none", "--input=none",      "--export=ALL"};
-  // The step outlives any of its tasks and nodes.
-  append_words(command, {"--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
-  // It shares all the job's cores and memory with the workers' steps, and blocks none of them.
-  append_words(command, {"--overlap", "--whole", "--mem=0", "--cpu-bind=none"});
-  if (nodes.count != 0) {
-    append_words(command,
-                 {fmt::format("--nodes={}", nodes.count), fmt::format("--ntasks={}", nodes.count)});
-  }
-  if (!nodes.excluded_names.empty()) {
-    command.push_back(fmt::format("--exclude={}", fmt::join(nodes.excluded_names, ",")));
   }
   return command;
 }
@@ -209,6 +193,23 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
   return {command};
 }
 
+CommandLine make_srun_command(const StepNodes& nodes) {
+  CommandLine command = {"srun",       "--job-name=mayfly", "--ntasks-per-node=1",
+                         "--mpi=none", "--input=none",      "--export=ALL"};
+  // The step outlives any of its tasks and nodes.
+  append_words(command, {"--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  // It shares all the job's cores and memory with the workers' steps, and blocks none of them.
+  append_words(command, {"--overlap", "--whole", "--mem=0", "--cpu-bind=none"});
+  if (nodes.count != 0) {
+    append_words(command,
+                 {fmt::format("--nodes={}", nodes.count), fmt::format("--ntasks={}", nodes.count)});
+  }
+  if (!nodes.excluded_names.empty()) {
+    command.push_back(fmt::format("--exclude={}", fmt::join(nodes.excluded_names, ",")));
+  }
+  return command;
+}
+
 CommandLine make_task_command(const std::string& executable, const StepNodes& step_nodes,
                               const CommandLine& words) {
   CommandLine command = make_srun_command(step_nodes);
@@ -223,6 +224,7 @@ Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_des
   const std::string agent_prefix = is_mpirun_in_slurm_job ? make_held_step_prefix() : "";
   const auto set_environment = [&](pid_t) {
     for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
+    for (const auto& stream : kSrunStreamVariables) ::unsetenv(stream.variable);
     // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
     ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
     if (!is_mpirun_in_slurm_job) return;

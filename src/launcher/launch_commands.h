@@ -29,7 +29,8 @@ struct StepNodes {
 struct LaunchOptions {
   Launcher launcher = Launcher::kLocal;
   ClusterSettings settings;
-  CommandLine launcher_arguments;  ///< Added to those of srun or mpirun.
+  CommandLine launcher_arguments;       ///< Added to those of srun or mpirun.
+  bool allows_unguarded_hosts = false;  ///< See launcher/unguarded_hosts.h.
 };
 
 /// Returns the commands that start `executable` as the daemons: one for each rank with the local
@@ -38,6 +39,9 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
                                               const Address& launch_monitor,
                                               const std::optional<StepNodes>& step_nodes = {});
+
+/// Returns srun with the options for a step of Mayfly's own, and without a command.
+CommandLine make_srun_command(const StepNodes& nodes);
 
 /// Returns the srun command for a task of launcher/slurm_tasks.h. `words` begin with its name.
 CommandLine make_task_command(const std::string& executable, const StepNodes& step_nodes,

@@ -55,10 +55,10 @@ class MonitorProcess {
     Status status = bring_up_store(deadline);
     if (status) status = block_mount_path();
     if (status && !slurm_step_id_.empty()) end_daemons_srun();
-    if (status) status = block_remote_mount_paths(deadline);
-    owner_.send_message(encode(status).bytes);
+    const Status verdict = status ? block_remote_mount_paths(deadline) : status;
+    owner_.send_message(encode(verdict).bytes);
     if (status) {
-      wait_for_teardown();
+      if (verdict) wait_for_teardown();
       tear_down_store(*state_, options_.settings.state_directory);
       cancel_remaining_tasks();
       wait_for_remote_unblocking();
@@ -193,14 +193,22 @@ class MonitorProcess {
     return {};
   }
 
-  /// On the nodes of the Slurm job that have no daemon. A node that hangs or is dead must not fail
-  /// bring-up; the preload library refuses to start workers there.
+  Status check_unguarded_hosts() const {
+    if (options_.allows_unguarded_hosts) return {};
+    return Error{EHOSTDOWN,
+                 "on a host without a daemon, the mount path may lead to the local disk; start "
+                 "workers only on the hosts of the store, and pass --allow-unguarded-hosts"};
+  }
+
+  /// On the nodes of the Slurm job that have no daemon. Other launchers cannot reach those.
   Status block_remote_mount_paths(TimePoint deadline) {
+    if (options_.launcher == Launcher::kLocal) return {};
+    const NodeTable& nodes = launched_store_->nodes;
     const auto included_count =
-        std::ranges::count_if(launched_store_->nodes, std::not_fn(&NodeDescription::is_excluded));
-    if (options_.launcher == Launcher::kLocal || included_count >= get_initial_node_count()) {
-      return {};
-    }
+        std::ranges::count_if(nodes, std::not_fn(&NodeDescription::is_excluded));
+    if (get_initial_node_count() == 0 && included_count < std::ssize(nodes))
+      return check_unguarded_hosts();
+    if (included_count >= get_initial_node_count()) return {};
     const StepNodes step_nodes = find_usable_nodes();
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     const FileDescriptor output(::memfd_create("block-output", MFD_CLOEXEC));
@@ -212,14 +220,15 @@ class MonitorProcess {
                            node.supervisor.to_string()});
     has_remote_blocks_ = true;
     ASSIGN_OR_RETURN(SpawnedProcess srun, start_launcher(command, output.get()));
-    const auto is_finished = [&] {
+    const auto have_all_confirmed = [&] {
       const std::vector<std::string> parts =
           absl::StrSplit(read_text_at(output, 0, kMaxSrunOutputBytes), kMountBlockConfirmation);
-      return parts.size() > step_nodes.count || srun.has_exited() || signals_.is_pending();
+      return parts.size() > step_nodes.count;
     };
-    poll_until(is_finished, (deadline - get_steady_time()) / 2);
+    poll_until([&] { return have_all_confirmed() || srun.has_exited() || signals_.is_pending(); },
+               (deadline - get_steady_time()) / 2);
     if (!srun.has_exited()) end_srun(srun.get_pid(), [&] { return srun.has_exited(); });
-    return {};
+    return have_all_confirmed() ? Status() : check_unguarded_hosts();
   }
 
   /// The job's next store may mount at the same path.

@@ -1,5 +1,8 @@
 #include "launcher/srun_options.h"
 
+#include <algorithm>
+#include <filesystem>
+
 #include "daemon/slurm_client.h"
 
 namespace mayfly {
@@ -19,6 +22,18 @@ std::optional<SrunOption> find_option_with_value(const std::string& srun, const 
 }
 
 }  // namespace
+
+bool can_wrap_command(const std::vector<SrunOption>& options, const CommandLine& command) {
+  const auto replaces_command = [](const SrunOption& option) {
+    return option.name.starts_with("--multi") || option.name.starts_with("--bc");
+  };
+  return std::ranges::none_of(options, replaces_command) && std::ranges::count(command, ":") == 0 &&
+         command.front().find('=') == std::string::npos;
+}
+
+std::string make_job_name_option(const CommandLine& command) {
+  return "--job-name=" + std::filesystem::path(command.front()).filename().string();
+}
 
 std::vector<SrunOption> split_off_command(const std::string& srun, CommandLine& words,
                                           CommandLine& command) {

@@ -12,6 +12,8 @@
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
 #include "launcher/srun_options.h"
+#include "launcher/srun_scripts.h"
+#include "launcher/unguarded_hosts.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly {
@@ -52,9 +54,7 @@ class SrunRewriter {
              std::ranges::any_of(mounts_, is_in_word);
     };
     std::vector<SrunOption> stream_variables;
-    for (const auto& [variable, name] : {std::pair("SLURM_STDINMODE", "--input"),
-                                         {"SLURM_STDOUTMODE", "--output"},
-                                         {"SLURM_STDERRMODE", "--error"}}) {
+    for (const auto& [variable, name] : kSrunStreamVariables) {
       if (const char* value = std::getenv(variable)) stream_variables.push_back({name, value});
     }
     if (!is_in_store(directory_) && stream_variables.empty() &&
@@ -70,9 +70,8 @@ class SrunRewriter {
     for (const SrunOption& option : stream_variables) RETURN_IF_ERROR(check_stream_option(option));
     RETURN_IF_ERROR(check_later_components(command));
     if (!is_in_store(directory_) || command.empty()) return arguments;
-    RETURN_IF_ERROR(check_command(options, command));
-    const std::string name = std::filesystem::path(command.front()).filename();
-    words.insert(words.begin(), "--job-name=" + name);
+    if (!can_wrap_command(options, command)) return make_directory_error(directory_);
+    words.insert(words.begin(), make_job_name_option(command));
     words.insert(words.end(),
                  {"--chdir=/tmp", "/usr/bin/env", "--chdir=" + find_store_path(directory_)});
     words.insert(words.end(), command.begin(), command.end());
@@ -137,17 +136,6 @@ class SrunRewriter {
                       option.name, option.value);
   }
 
-  Status check_command(const std::vector<SrunOption>& options, const CommandLine& command) const {
-    const auto replaces_command = [](const SrunOption& option) {
-      return option.name.starts_with("--multi") || option.name.starts_with("--bc");
-    };
-    if (std::ranges::none_of(options, replaces_command) && std::ranges::count(command, ":") == 0 &&
-        command.front().find('=') == std::string::npos) {
-      return {};
-    }
-    return make_directory_error(directory_);
-  }
-
   static Error make_directory_error(const std::filesystem::path& directory) {
     return make_error(EACCES,
                       "Slurm cannot start these tasks in {:?}, which is in the store; run srun in "
@@ -175,8 +163,11 @@ void enable_srun_wrapper(const std::filesystem::path& state_directory) {
 Result<CommandLine> rewrite_srun_command(CommandLine arguments) {
   ASSIGN_OR_RETURN(const std::string srun, find_real_srun());
   ::setenv(preload::kSrunCheckedVariable, "1", 1);
-  if (const Result<StoreAccess> store = load_store(get_variable("MAYFLY_STATE_DIR"))) {
+  const std::filesystem::path state_directory = get_variable("MAYFLY_STATE_DIR");
+  if (const Result<StoreAccess> store = load_store(state_directory)) {
+    ASSIGN_OR_RETURN(arguments, exclude_unguarded_hosts(srun, arguments, *store));
     ASSIGN_OR_RETURN(arguments, SrunRewriter(srun, *store).rewrite_arguments(arguments));
+    ASSIGN_OR_RETURN(arguments, add_srun_scripts(srun, arguments, state_directory));
   }
   arguments.insert(arguments.begin(), srun);
   return arguments;

@@ -3,7 +3,8 @@
 // slurmstepd enters a task's directory, and opens its output files, while its real user is still
 // root. FUSE refuses that, and the task then runs in /tmp, or not at all, while srun exits with 0.
 // So a job's PATH starts with a link named `srun` to this program, which makes the tasks change
-// their directory themselves, and refuses what it cannot correct.
+// their directory themselves, and refuses what it cannot correct. It also applies
+// launcher/unguarded_hosts.h and launcher/srun_scripts.h.
 
 #include <filesystem>
 

@@ -197,6 +197,8 @@ class ArgumentParser {
         ->type_name("WORD")
         ->take_all()
         ->allow_extra_args(false);
+    app.add_flag("--allow-unguarded-hosts", arguments_.launch.allows_unguarded_hosts,
+                 "Continue although the mount path may lead to the disk of an excluded host");
     add_settings_options(app, get_settings());
   }
 
@@ -265,8 +267,9 @@ class ArgumentParser {
     CLI::App& app = add_subcommand("daemon", Subcommand::kDaemon, "Run one node of a store");
     DaemonOptions& daemon = arguments_.daemon;
     add_launch_options(app);
-    // A script can pass the same options to `up` and `daemon`, where these two have no effect.
-    for (const char* name : {"--launcher", "--launcher-arg"}) app.get_option(name)->group("");
+    // A script can pass the same options to `up` and `daemon`, where these have no effect.
+    for (const char* name : {"--launcher", "--launcher-arg", "--allow-unguarded-hosts"})
+      app.get_option(name)->group("");
     CLI::Option* rendezvous =
         add_parsed_option(app, "--rendezvous", "HOST:PORT", daemon.rendezvous, parse_address,
                           "Where rank 0 listens; for a restart, the address of any live node");
@@ -276,6 +279,9 @@ class ArgumentParser {
     app.add_flag("--detach", daemon.is_detached,
                  "Outlive the launcher while `mayfly run` has a stage-out pending");
     app.add_option("--secret-file", daemon.secret_file, "File with the job's secret")
+        ->type_name("FILE");
+    app.add_option("--first-start-file", daemon.first_start_file,
+                   "--min-nodes applies only if rank 0 can remove this file")
         ->type_name("FILE");
     add_parsed_option(app, "--rank", "R", rank_, parse_rank,
                       "This node's rank (default: from the launcher's environment)");

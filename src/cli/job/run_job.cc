@@ -230,7 +230,10 @@ class Job {
 
 int run_with_store(const Arguments& arguments, JobSummary& summary) {
   const TerminationSignals signals;
-  const Result<LaunchMonitor> monitor = LaunchMonitor::launch_store(arguments.launch, signals);
+  LaunchOptions options = arguments.launch;
+  // COMMAND's srun is the wrapper, which starts no task on such a host.
+  options.allows_unguarded_hosts |= get_initial_node_count() != 0;
+  const Result<LaunchMonitor> monitor = LaunchMonitor::launch_store(options, signals);
   summary.end_phase("bring-up");
   if (!monitor) return report_failure(summary, monitor.get_error(), kExitBringUpFailed);
   const Result<StoreAccess> store = load_store(arguments.get_state_directory());

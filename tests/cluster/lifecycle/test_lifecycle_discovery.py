@@ -7,7 +7,6 @@ import signal
 
 import pytest
 
-from support.expected_failures import require_success
 from support.manual_daemons import wait_until_ready
 from support.store import wait_for_exit
 from support.system import signal_processes, wait_until
@@ -120,45 +119,27 @@ def reboot_two_of_four_ranks(store, daemons, are_others_paused):
 def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_others_paused):
     spawn_rank = reboot_two_of_four_ranks(store, daemons, are_others_paused)
     first, _ = spawn_rank(0), spawn_rank(1)
-    assert "the store is already running" in first.stderr.readline()
+    expected_cause = "cannot remove --first-start" if are_others_paused else "is already running"
+    assert expected_cause in first.stderr.readline()
     wait_for_exit(first, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="nothing tells the restart from a first start")
-def test_restarted_ranks_without_running_marker_form_no_second_store(store, daemons):
-    with require_success():
-        spawn_rank = reboot_two_of_four_ranks(store, daemons, are_others_paused=True)
-        for marker in store.directory.parent.glob("secret.*.running"):
-            marker.unlink()
-        # The exclusion takes half of --deadline. A timeout of the bring-up would hide the bug.
-        first, _ = spawn_rank(0, "--deadline=20s"), spawn_rank(1, "--deadline=20s")
+def test_restarted_ranks_exclude_no_silent_rank(store, daemons):
+    spawn_rank = reboot_two_of_four_ranks(store, daemons, are_others_paused=True)
+    for path in store.directory.parent.glob("secret.*"):
+        path.unlink()
+    # The exclusion takes half of --deadline. A timeout of the bring-up would hide the bug.
+    first, _ = spawn_rank(0, "--deadline=20s"), spawn_rank(1, "--deadline=20s")
     assert not any(" is ready at " in line for line in first.stderr)
 
 
-def test_stale_running_marker_requires_all_ranks_and_ends_with_the_store(store, daemons):
-    def list_markers():
-        return list(store.directory.parent.glob("secret.*.running"))
-
-    def start_and_end_store():
-        supervisors = [daemons.spawn_rank(rank, "--min-nodes=2") for rank in range(4)]
-        for supervisor in supervisors:
-            wait_until_ready(supervisor)
-        (marker,) = list_markers()
-        store.run_cli("down")
-        for supervisor in supervisors:
-            wait_for_exit(supervisor)
-        assert not list_markers()
-        return marker
-
-    wait_for_exit(daemons.spawn_rank(0, "--min-nodes=2", "--deadline=1s"), 1)
-    assert not list_markers()
-    marker = start_and_end_store()
-    marker.touch()
+def test_store_without_first_start_file_requires_all_ranks(store, daemons):
+    daemons.first_start_file.unlink()
     supervisors = [daemons.spawn_rank(rank, "--min-nodes=2", "--deadline=4s") for rank in range(3)]
     errors = [wait_for_exit(supervisor, 1).stderr for supervisor in supervisors]
-    assert f"--min-nodes does not apply: {marker}" in errors[0]
-    start_and_end_store()
+    assert "--min-nodes does not apply: cannot remove --first-start-file" in errors[0]
+    for supervisor in [daemons.spawn_rank(rank, "--min-nodes=2") for rank in range(4)]:
+        wait_until_ready(supervisor)
 
 
 def test_rank_0_without_state_joins_through_a_live_node(store, daemons):

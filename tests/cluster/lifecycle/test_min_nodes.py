@@ -35,13 +35,19 @@ def occupy_mount_points(directory, ranks):
 def test_job_runs_without_missing_ranks(store, tmp_path):
     install_faulty_mpirun(store, tmp_path, [0, 3])
     result = store.run_job(
-        4, "--launcher", "mpi", "--min-nodes", "2", "--deadline", "8s",
+        4, "--launcher", "mpi", "--min-nodes", "2", "--deadline", "8s", "--allow-unguarded-hosts",
         "--stage-out", "/", tmp_path / "archive",
         "--", "sh", "-c", 'printf %s "$MAYFLY_HOSTS" > "$MAYFLY_ROOT/hosts"')
     assert "excluded rank 1: missing" in result.stderr
     assert "excluded rank 2: missing" in result.stderr
     assert (tmp_path / "archive/hosts").read_text() == os.uname().nodename
     store.assert_nothing_left()
+
+
+def test_missing_rank_whose_host_cannot_be_blocked_fails_bring_up(store, tmp_path):
+    install_faulty_mpirun(store, tmp_path, [0, 1, 3])
+    message = fail_bring_up(store, "--launcher", "mpi", "--min-nodes", "2", "--deadline", "8s")
+    assert "pass --allow-unguarded-hosts" in message
 
 
 def test_ranks_that_cannot_mount_are_excluded_without_a_wait(store, tmp_path):
@@ -289,17 +295,39 @@ def test_plain_worker_gets_an_error_on_a_node_without_a_block(start_slurm):
         {WORKER_ON_NODE2}""")
     output = submit_job_without_block(slurm, "--no-preload", "sh steps").read_output()
     assert output.count("started with prolog []") == 6
-    assert "the task is not started on node2" in output
+    assert "sh is not started on node2" in output
     assert "mkdir status 0" not in output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the user's prolog replaces the one that checks the mount")
-def test_plain_worker_with_own_prolog_gets_an_error_on_a_node_without_a_block(start_slurm):
-    command = WORKER_ON_NODE2.replace("srun", "srun --task-prolog=/bin/true")
-    with require_success():
-        job = submit_job_without_block(start_slurm(3), "--no-preload", command)
+@pytest.mark.parametrize("option", ["--task-prolog=/bin/true", "--export=MAYFLY_ROOT"])
+def test_plain_worker_with_own_options_gets_an_error_on_a_node_without_a_block(start_slurm, option):
+    command = WORKER_ON_NODE2.replace("srun", f"srun {option}")
+    job = submit_job_without_block(start_slurm(3), "--no-preload", command)
     assert "mkdir status 0" not in job.read_output()
+    assert job.get_field("ExitCode") == "125:0"
+
+
+def test_srun_selects_no_node_without_a_block(start_slurm):
+    slurm = start_slurm(3)
+    (slurm.shared_directory / "steps").write_text("""
+        srun --overlap -N1 -n1 --exclude node0 printenv SLURMD_NODENAME
+        srun --overlap -N1 -n1 --exclude node0,node1 printenv SLURMD_NODENAME
+        srun --overlap printenv SLURMD_NODENAME""")
+    job = submit_job_without_block(slurm, "--no-preload", "sh steps")
+    assert re.findall(r"^node\d$", job.read_output(), re.MULTILINE) == ["node1"]
+    assert "srun excludes node2" in job.read_output()
+    assert job.get_field("JobState") == "FAILED"
+
+
+def test_up_fails_with_a_slurm_node_without_a_block(start_slurm):
+    slurm = start_slurm(3)
+    slurm.run_as_user("touch", "/tmp/state", node_name="node2")
+    job = slurm.submit_job("--nodes=3", script="""
+        exec mayfly up --interface eth0 --memory 128M --disk 0 --min-nodes 2 \\
+          --state-dir /tmp/state""")
+    assert job.wait_for_end() == "FAILED"
+    assert "pass --allow-unguarded-hosts" in job.read_output()
+    assert_nothing_left_in_slurm(slurm)
 
 
 @pytest.mark.parametrize("hung_rank", [1, 2])

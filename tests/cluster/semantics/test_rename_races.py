@@ -116,11 +116,10 @@ def test_rename_between_hard_links_changes_nothing(directories):
                 for path in directory.iterdir()} == {"first": ("data", 2), "second": ("data", 2)}
 
 
-@pytest.mark.xfail(strict=False, raises=FileNotFoundError,
-                   reason="the kernel repeats an open only once after its CREATE has met a symlink")
-def test_create_succeeds_while_a_symlink_comes_and_goes(directories):
+def test_create_gives_no_enoent_while_a_symlink_comes_and_goes(directories):
     def create_file():
-        os.close(os.open(directories[0] / "name", os.O_CREAT | os.O_WRONLY))
+        with contextlib.suppress(BlockingIOError):  # Both of the kernel's attempts met a symlink.
+            os.close(os.open(directories[0] / "name", os.O_CREAT | os.O_WRONLY))
 
     def replace_by_symlink(directory):
         with contextlib.suppress(FileNotFoundError, FileExistsError):

@@ -10,12 +10,15 @@ class ManualDaemons:
         self._secret_file = store.directory.with_name("secret")
         self._secret_file.write_text(secrets.token_hex())
         self._rendezvous = f"127.0.0.1:{rendezvous_port}"
+        self.first_start_file = store.directory.with_name("first-start")
+        self.first_start_file.touch()
 
     def spawn_rank(self, rank, *options, **spawn_options):
         return self._store.spawn_cli(
             "daemon",
             *self._store.get_options(self._node_count),
             *("--rendezvous", self._rendezvous, "--secret-file", self._secret_file, "--rank", rank),
+            *("--first-start-file", self.first_start_file),
             *options,
             **spawn_options,
         )

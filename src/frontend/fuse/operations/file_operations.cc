@@ -53,7 +53,8 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
   const Result<OpenedFile> opened =
       co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS, options);
   // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.
-  if (opened.get_code() == EEXIST && !options.is_exclusive) co_return Error{ESTALE};
+  if (opened.get_code() == EEXIST && !options.is_exclusive)
+    co_return Error{resolver_.is_last_attempt(caller) ? EAGAIN : ESTALE};
   CO_RETURN_IF_ERROR(opened);
   Attributes attributes = opened->attributes;
   if (page_cache_.is_file_open(attributes.id)) {

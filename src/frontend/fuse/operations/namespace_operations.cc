@@ -23,9 +23,11 @@ Result<T> translate_removed_directory(Result<T> result) {
   return result;
 }
 
-/// ESTALE makes the kernel repeat the call once.
-Status translate_changed_target(Status status) {
-  return status.get_code() == ECANCELED ? Error{ESTALE} : status;
+/// A call that removed another directory than the kernel's would make the kernel list that one as
+/// empty. ESTALE makes it repeat the call once.
+Status translate_changed_target(Status status, bool is_last_attempt) {
+  if (status.get_code() != ECANCELED) return status;
+  return Error{is_last_attempt ? EBUSY : ESTALE};
 }
 
 }  // namespace
@@ -145,9 +147,11 @@ Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, s
 Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directory,
                                                    std::string name, std::optional<FileId> target) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
-  if (target && !resolver_.is_retrying(caller)) {
+  if (target) {
+    const bool is_last_attempt = resolver_.is_last_attempt(caller);
     co_return translate_changed_target(
-        co_await file_system_.remove_directory_if(directory, std::move(name), *target));
+        co_await file_system_.remove_directory_if(directory, std::move(name), *target),
+        is_last_attempt);
   }
   co_return co_await file_system_.remove_directory(directory, std::move(name));
 }
@@ -159,9 +163,12 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
   for (const FileId parent : {directory, new_directory}) {
     CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, parent, W_OK | X_OK));
   }
-  if (target && flags == 0 && !resolver_.is_retrying(caller)) {
-    co_return translate_changed_target(co_await file_system_.replace_entry(
-        directory, std::move(name), new_directory, std::move(new_name), *target));
+  if (target && flags == 0) {
+    const bool is_last_attempt = resolver_.is_last_attempt(caller);
+    co_return translate_changed_target(
+        co_await file_system_.replace_entry(directory, std::move(name), new_directory,
+                                            std::move(new_name), *target),
+        is_last_attempt);
   }
   co_return co_await file_system_.rename_entry(directory, std::move(name), new_directory,
                                                std::move(new_name), /*may_replace=*/flags == 0);

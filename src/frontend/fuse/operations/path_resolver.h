@@ -59,6 +59,9 @@ class PathResolver {
   /// Returns whether the call of `caller` may be the repetition of one that has got ESTALE.
   bool is_retrying(Caller caller) const;
 
+  /// Returns whether the call of `caller` is known to be that repetition.
+  bool is_last_attempt(Caller caller) const { return caller.thread != 0 && is_retrying(caller); }
+
   /// Records that a request has completed a system call of `caller`.
   void end_retry(Caller caller);
 

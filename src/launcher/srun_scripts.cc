@@ -1,0 +1,159 @@
+#include "launcher/srun_scripts.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include <absl/strings/str_replace.h>
+
+#include "daemon/slurm_client.h"
+#include "daemon/srun_link.h"
+#include "daemon/system.h"
+#include "launcher/srun_options.h"
+
+namespace mayfly {
+namespace {
+
+struct Script {
+  const char* option;
+  const char* option_variable;
+  const char* setting;  ///< In slurm.conf.
+  /// Has the program that the user has asked for, or nothing for the site's.
+  const char* replaced_variable;
+  std::filesystem::path (*get_link_path)(const std::filesystem::path& state_directory);
+};
+
+constexpr Script kProlog = {"--prolog", "SLURM_PROLOG", "SrunProlog", "MAYFLY_USER_PROLOG",
+                            get_srun_prolog_path};
+constexpr Script kEpilog = {"--epilog", "SLURM_EPILOG", "SrunEpilog", "MAYFLY_USER_EPILOG",
+                            get_srun_epilog_path};
+
+/// The path of an unnamed file of srun, in which the prolog leaves the step's nodes.
+constexpr const char* kStepNodesVariable = "MAYFLY_STEP_NODES_FILE";
+/// srun copies the command into an array of 1,024 pointers for a script, without a bounds check.
+constexpr size_t kMaxScriptArgumentCount = 1000;
+/// Linux refuses an argument of 128 KiB.
+constexpr size_t kMaxPackedArgumentBytes = 32 * kKiB;
+/// A restart of slurmctld must not fail a step. A step that cannot be checked for longer does fail.
+constexpr Duration kControllerTimeout = 10min;
+
+/// Returns an equivalent of `command` with few arguments.
+CommandLine pack_arguments(const CommandLine& command) {
+  CommandLine packed = {"/bin/sh", "-c", R"(eval "exec $*")", "sh", ""};
+  for (const std::string& word : command) {
+    if (packed.back().size() + word.size() > kMaxPackedArgumentBytes) packed.emplace_back();
+    packed.back() += fmt::format(" '{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
+  }
+  return packed;
+}
+
+/// The step's environment may have any PATH.
+void add_slurm_clients_to_path() {
+  std::error_code error;
+  const std::filesystem::path srun =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", ::getppid()), error);
+  const std::string path =
+      fmt::format("{}:/usr/bin:/bin:{}", get_variable("PATH"), srun.parent_path().string());
+  ::setenv("PATH", path.c_str(), 1);
+}
+
+template <typename Query>
+auto wait_for_controller(Query query) {
+  decltype(query()) result = Error{EAGAIN};
+  poll_until([&] { return (result = query()).is_ok(); }, kControllerTimeout, 5s);
+  return result;
+}
+
+Status record_step_nodes() {
+  ASSIGN_OR_RETURN(const std::string node_list, wait_for_controller(query_step_nodes));
+  const std::string path = get_variable(kStepNodesVariable);
+  return write_whole_text(FileDescriptor(::open(path.c_str(), O_WRONLY | O_CLOEXEC)), node_list,
+                          path);
+}
+
+Status check_step_nodes() {
+  ASSIGN_OR_RETURN(const std::string node_list, read_whole_file(get_variable(kStepNodesVariable)));
+  ASSIGN_OR_RETURN(const auto lost_nodes,
+                   wait_for_controller([&] { return query_lost_nodes(node_list); }));
+  if (lost_nodes.empty()) return {};
+  return make_error(EHOSTDOWN, "its tasks on {} may not have finished", fmt::join(lost_nodes, ","));
+}
+
+int run_replaced_script(const Script& script, CommandLine command) {
+  std::string program = get_variable(script.replaced_variable);
+  if (program.empty()) {
+    if (const Result<std::string> value = query_slurm_setting(script.setting)) program = *value;
+  }
+  // As in srun, this skips "none" and an unset "(null)".
+  if (::access(program.c_str(), R_OK | X_OK) != 0) return EXIT_SUCCESS;
+  command.insert(command.begin(), std::filesystem::absolute(program));
+  Result<SpawnedProcess> process = SpawnedProcess::start(command);
+  return process ? process->wait_for_exit() : EXIT_FAILURE;
+}
+
+int run_script(const Script& script, Status (*handle_nodes)(), const CommandLine& command) {
+  const pid_t srun = ::getppid();
+  add_slurm_clients_to_path();
+  const Status status = handle_nodes();
+  const int exit_code = run_replaced_script(script, command);
+  if (!status && ::getppid() == srun) {
+    ::dprintf(STDERR_FILENO, "mayfly: the step fails: %s\n",
+              status.get_error().to_string().c_str());
+    ::kill(srun, SIGKILL);
+  }
+  return exit_code;
+}
+
+}  // namespace
+
+Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments,
+                                     const std::filesystem::path& state_directory) {
+  const auto may_name_script = [](const std::string& word) {
+    return word.starts_with("--ep") || word.starts_with("--prol");
+  };
+  // srun uses the last of equal options. Parsing is slow, so without a user's script ours go first.
+  CommandLine command;
+  std::vector<SrunOption> options;
+  if (arguments.size() > kMaxScriptArgumentCount ||
+      std::ranges::any_of(arguments, may_name_script)) {
+    options = split_off_command(srun, arguments, command);
+  } else {
+    command.swap(arguments);
+  }
+  if (command.size() > kMaxScriptArgumentCount) {
+    if (!can_wrap_command(options, command)) {
+      return make_error(
+          E2BIG, "a step with --multi-prog, --bcast or several components may have {} arguments",
+          kMaxScriptArgumentCount);
+    }
+    arguments.insert(arguments.begin(), make_job_name_option(command));
+    command = pack_arguments(command);
+  }
+  const int nodes_file = ::memfd_create("step-nodes", 0);
+  if (nodes_file < 0) return make_system_error(errno, "cannot create a file for the step's nodes");
+  ::setenv(kStepNodesVariable, fmt::format("/proc/self/fd/{}", nodes_file).c_str(), 1);
+  for (const Script& script : {kProlog, kEpilog}) {
+    std::string program = get_variable(script.option_variable);
+    for (const SrunOption& option : options) {
+      if (option.matches('\0', script.option)) program = option.value;
+    }
+    ::setenv(script.replaced_variable, program.c_str(), 1);
+    arguments.push_back(
+        fmt::format("{}={}", script.option, script.get_link_path(state_directory).string()));
+  }
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  return arguments;
+}
+
+int run_srun_prolog(const CommandLine& command) {
+  return run_script(kProlog, record_step_nodes, command);
+}
+
+int run_srun_epilog(const CommandLine& command) {
+  return run_script(kEpilog, check_step_nodes, command);
+}
+
+}  // namespace mayfly

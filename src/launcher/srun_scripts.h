@@ -1,0 +1,23 @@
+#pragma once
+
+// srun counts the tasks of a failed node as finished, and exits with 0 if the other tasks do. So
+// the wrapper makes this program srun's prolog, which records the step's nodes, and its epilog,
+// which kills srun if the job has lost one of them. Exit code 137 is also what srun gives if Slurm
+// kills a step because of a failed node.
+
+#include <filesystem>
+
+#include "daemon/spawned_process.h"
+
+namespace mayfly {
+
+/// Returns the `arguments` of the program `srun` with these scripts. This process must become srun.
+Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments,
+                                     const std::filesystem::path& state_directory);
+
+/// Each also runs the user's or the site's script with the step's `command`, and returns that
+/// script's exit code.
+int run_srun_prolog(const CommandLine& command);
+int run_srun_epilog(const CommandLine& command);
+
+}  // namespace mayfly
