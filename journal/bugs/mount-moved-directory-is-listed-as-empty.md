@@ -13,3 +13,6 @@ State: fixed
 - **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_directory_is_listed_after_its_move_beside_a_removal`, and
   `DirectoryNodesTest.DirectoryThatTheKernelHasRemovedOrReplacedGetsAnAlias`.
 - **Cost:** none.
+- **Failed attempt:** An always conditional repetition gave `EBUSY` for a plain rename to a name that another node had freed: the daemon's
+  record of the kernel's entries outlives a lookup that finds nothing. It also gave `EBUSY` to nodes that kept replacing one
+  directory. The kernel's mark is right for a directory that is gone, so only one that still exists fails the call.

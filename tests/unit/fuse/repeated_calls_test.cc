@@ -57,5 +57,23 @@ TEST_F(RepeatedCallsTest, OnlyTheKernelsDirectoryIsRemovedOrReplaced) {
   EXPECT_TRUE(remote.run_task(remote_files.get_attributes(successor)));
 }
 
+TEST_F(RepeatedCallsTest, SuccessorOfARemovedDirectoryIsRemovedAtTheSecondAttempt) {
+  const FileId removed = make_directory("name");
+  ASSERT_TRUE(remote.run_task(remote_files.remove_directory(kRootDirectory, "name")));
+  make_directory("name");
+  EXPECT_EQ(
+      call_twice([&] { return names.remove_directory(kCaller, kRootDirectory, "name", removed); }),
+      std::pair(ESTALE, 0));
+}
+
+TEST_F(RepeatedCallsTest, RepeatedRenameToANameThatIsNowAbsentSucceeds) {
+  const FileId moved = make_directory("moved");
+  make_directory("source");
+  resolver.begin_retry(kCaller);
+  EXPECT_EQ(local.run_task(names.look_up(kCaller, kRootDirectory, "name")).get_code(), ENOENT);
+  EXPECT_TRUE(local.run_task(
+      names.rename_entry(kCaller, kRootDirectory, "source", kRootDirectory, "name", 0, moved)));
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -23,11 +23,15 @@ Result<T> translate_removed_directory(Result<T> result) {
   return result;
 }
 
-/// A call that removed another directory than the kernel's would make the kernel list that one as
-/// empty. ESTALE makes it repeat the call once.
-Status translate_changed_target(Status status, bool is_last_attempt) {
-  if (status.get_code() != ECANCELED) return status;
-  return Error{is_last_attempt ? EBUSY : ESTALE};
+/// Returns the error for a call whose name no longer has the kernel's directory `target`, or
+/// success if the call may ignore that. After the call, the kernel lists `target` as empty, which
+/// is wrong if it has only moved. ESTALE makes the kernel repeat the call once.
+Task<Status> check_changed_target(FileSystem& file_system, FileId target, bool is_last_attempt) {
+  if (!is_last_attempt) co_return Error{ESTALE};
+  const Result<Attributes> attributes = co_await file_system.get_attributes(target);
+  if (attributes.get_code() == ESTALE) co_return {};
+  CO_RETURN_IF_ERROR(attributes);
+  co_return Error{EBUSY};
 }
 
 }  // namespace
@@ -149,9 +153,9 @@ Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directo
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
   if (target) {
     const bool is_last_attempt = resolver_.is_last_attempt(caller);
-    co_return translate_changed_target(
-        co_await file_system_.remove_directory_if(directory, std::move(name), *target),
-        is_last_attempt);
+    const Status status = co_await file_system_.remove_directory_if(directory, name, *target);
+    if (status.get_code() != ECANCELED) co_return status;
+    CO_RETURN_IF_ERROR(co_await check_changed_target(file_system_, *target, is_last_attempt));
   }
   co_return co_await file_system_.remove_directory(directory, std::move(name));
 }
@@ -163,12 +167,15 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
   for (const FileId parent : {directory, new_directory}) {
     CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, parent, W_OK | X_OK));
   }
-  if (target && flags == 0) {
+  // The kernel looks the new name up last, and drops its directory if that finds nothing.
+  const bool is_target_outdated = resolver_.has_retry_found_no_entry(caller) ||
+                                  (caller.thread == 0 && resolver_.is_retrying(caller));
+  if (target && flags == 0 && !is_target_outdated) {
     const bool is_last_attempt = resolver_.is_last_attempt(caller);
-    co_return translate_changed_target(
-        co_await file_system_.replace_entry(directory, std::move(name), new_directory,
-                                            std::move(new_name), *target),
-        is_last_attempt);
+    const Status status =
+        co_await file_system_.replace_entry(directory, name, new_directory, new_name, *target);
+    if (status.get_code() != ECANCELED) co_return status;
+    CO_RETURN_IF_ERROR(co_await check_changed_target(file_system_, *target, is_last_attempt));
   }
   co_return co_await file_system_.rename_entry(directory, std::move(name), new_directory,
                                                std::move(new_name), /*may_replace=*/flags == 0);

@@ -13,6 +13,8 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
     if (attributes) retained_attributes_.record_attributes(*attributes);
     moved_files_.record_lookup(caller, {directory, name},
                                attributes ? std::optional(attributes->id) : std::nullopt);
+    if (attributes.get_code() == ENOENT && is_last_attempt(caller))
+      retries_.at(caller.thread).has_found_no_entry = true;
     if (!attributes || !should_pin) co_return attributes;
     if (caller.thread == 0) {
       // Most of these lookups need no pin, so no other error may fail them.

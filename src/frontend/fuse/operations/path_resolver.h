@@ -62,6 +62,11 @@ class PathResolver {
   /// Returns whether the call of `caller` is known to be that repetition.
   bool is_last_attempt(Caller caller) const { return caller.thread != 0 && is_retrying(caller); }
 
+  /// Returns whether the latest lookup of that repetition has found no entry.
+  bool has_retry_found_no_entry(Caller caller) const {
+    return is_last_attempt(caller) && retries_.at(caller.thread).has_found_no_entry;
+  }
+
   /// Records that a request has completed a system call of `caller`.
   void end_retry(Caller caller);
 
@@ -83,7 +88,8 @@ class PathResolver {
     TimerId timer;
     PinnedInode pinned;
     bool has_pending_getattr = false;
-    bool may_have_ended = false;  ///< A further lookup or ESTALE belongs to another call.
+    bool has_found_no_entry = false;  ///< In its latest lookup.
+    bool may_have_ended = false;      ///< A further lookup or ESTALE belongs to another call.
   };
 
   struct HiddenPin {
