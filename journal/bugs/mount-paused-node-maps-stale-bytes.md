@@ -1,21 +1,20 @@
-# Mappings miss another node's `close` while their daemon is paused
+# Mappings miss another node's sync while their daemon is paused
 
 State: open
 
 - **Found by:** an independent tester (a model), as a part of [another bug](mount-isolated-node-maps-stale-bytes.md).
-- **Symptom:** every run, until the daemon has its lease again. On a cut-off node the same holds for the dirty pages after
-  the first ([before Linux 6.5](mount-dirty-page-keeps-clean-pages.md) for all pages after it), and in a store of two members
-  for all files that are mapped through `O_RDWR`. Other such files stay
-  stale for up to 250 ms after the lease's expiry, since a drop at each late renewal would endanger pinned pages.
-- **Cause:** the kernel serves cached pages without a request, and only a running daemon can drop them. The drop of a dirty
-  page waits for its writeback, which a read-only store would refuse.
-- **Fix:** none.
-- **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` and the case `dirty` of
-  `test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes` in
-  `tests/cluster/page_cache/test_page_cache_faults.py`, expected failures. The 250 ms have no
-  test, since a loaded machine can miss so short a window. Nor has the store of two members, where `monitor_lease` keeps those
-  pages deliberately, for the same writeback.
-- **Cost:** none.
+- **Symptom:** every run, until the daemon has its lease again. From Linux 6.16, the same holds on a cut-off node for the dirty
+  pages after the first, and on any kernel for files that are mapped through `O_RDWR` in a store of two members.
+- **Cause:** the kernel serves cached pages without a request, and only a running daemon can drop them. From Linux 6.16 the drop
+  of a dirty page waits for its writeback, which a read-only store would refuse.
+- **Fix:** partial, for a cut-off node. Before Linux 6.16 it starts the writeback of all dirty pages first: the kernel queues
+  copies, and the pages can be dropped. It keeps the pages of writable mappings for 250 ms after the lease's expiry, since a drop
+  at each late renewal would endanger pinned pages, so a sync now waits until 500 ms after the eviction.
+- **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` and, from Linux 6.16, the case `dirty` of
+  `test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes` in `tests/cluster/page_cache/test_page_cache_faults.py` are expected
+  failures. `SyncWaitsUntilAnIsolatedMountHasDroppedItsPages` in `tests/unit/fuse/mount_updates_test.cc` covers the 250 ms. The
+  store of two members has no test: `monitor_lease` keeps those pages deliberately.
+- **Cost:** a sync of a file that an evicted node had open waits for up to 500 ms.
 - **Failed attempts:** reasoned and rejected. A second process with the FUSE device could drop the pages of a stopped daemon,
   but a frozen cgroup or virtual machine pauses it too, and the program can resume first. A `close` that waits for the paused
   node, or fails, would let one pause stop the job.

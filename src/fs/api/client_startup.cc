@@ -28,7 +28,7 @@ Task<> restore_hold_and_mount(Client& client, FileRef file, LeaseId lease) {
   const FileId id = file->get_id();
   if (!co_await restore_hold(client, std::move(file), lease)) co_return;
   // It fails if `lease` has ended, and the next rejoin repeats it.
-  std::ignore = co_await serve_mount_update(client, {id, lease, MountAction::kRevalidate});
+  std::ignore = co_await serve_mount_update(client, {{id, MountAction::kRevalidate}, lease});
 }
 
 /// Each shard has a limit of its own, so that one that is unavailable delays no other.

@@ -8,6 +8,7 @@
 #include "fs/api/cache_observer.h"
 #include "fs/cache/entry_leases.h"
 #include "fs/io/file_state.h"
+#include "metadata/protocol/mount_update.h"
 #include "replication/node_context.h"
 
 namespace mayfly {
@@ -99,9 +100,8 @@ class FileCache {
   /// There is at most one observer. Null removes it.
   void set_observer(CacheObserver* observer) { observer_ = observer; }
 
-  /// Performs an action on the node's mount, and returns whether that has a readable descriptor.
-  /// Without one, `UpdateMount` has no effect.
-  using MountHandler = std::function<Task<bool>(FileId, MountAction)>;
+  /// Updates the node's mount. Without one, `UpdateMount` has no effect.
+  using MountHandler = std::function<Task<MountState>(MountUpdate)>;
   void set_mount_handler(MountHandler handler) { mount_handler_ = std::move(handler); }
   const MountHandler& get_mount_handler() const { return mount_handler_; }
 

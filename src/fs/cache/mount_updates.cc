@@ -3,9 +3,8 @@
 namespace mayfly {
 namespace {
 
-Task<Status> send_request(Client& client, FileState& file, MountAction action, Duration timeout) {
+Task<Status> send_request(Client& client, FileState& file, UpdateMounts request, Duration timeout) {
   const Membership& membership = client.node.membership;
-  const UpdateMounts request{file.get_id(), action};
   for (; !membership.is_sole_survivor(); timeout *= 2) {
     const Status status = co_await retry_operation(
         client.node, {client.shards.make_deadline(timeout)},
@@ -18,10 +17,30 @@ Task<Status> send_request(Client& client, FileState& file, MountAction action, D
   co_return {};
 }
 
+Task<Status> send_changes(Client& client, FileState& file, Duration timeout) {
+  FileActivity& activity = file.get_activity();
+  const uint64_t change_count = activity.change_count;
+  if (activity.propagated_change_count >= change_count) co_return {};
+  const Attributes attributes = file.get_attributes();
+  UpdateMounts request{file.get_id(), MountAction::kApplyChanges};
+  request.changes = {std::exchange(activity.changed_ranges, {}).get_ranges(),
+                     attributes.truncate_count, attributes.size};
+  const Status status = co_await send_request(client, file, request, timeout);
+  if (status) {
+    activity.record_propagation(change_count);
+  } else {
+    for (const ByteRange range : request.changes.ranges) activity.record_change(range);
+  }
+  co_return status;
+}
+
 Task<Status> share_request(Client& client, FileState& file, MountAction action, Duration timeout) {
   co_return co_await client.coalescer.share_request(
-      RequestCoalescer::make_key<UpdateMounts>(file.get_id(), encode(action).bytes), {},
-      [&] { return send_request(client, file, action, timeout); });
+      RequestCoalescer::make_key<UpdateMounts>(file.get_id(), encode(action).bytes), {}, [&] {
+        return action == MountAction::kApplyChanges
+                   ? send_changes(client, file, timeout)
+                   : send_request(client, file, {file.get_id(), action}, timeout);
+      });
 }
 
 /// For a node that defers its flushes. A mount requests the attributes when it gets its first
@@ -43,28 +62,24 @@ Task<Result<bool>> may_have_readers(Client& client, FileState& file, Duration ti
 Task<Status> request_mount_updates(Client& client, FileState& file, MountAction action,
                                    Duration timeout) {
   FileActivity& activity = file.get_activity();
-  const uint64_t change_count = activity.change_count;
-  const bool revalidates = action == MountAction::kRevalidate;
   // Without a writable handle, the counts may have been reset since the change.
   const bool follows_changes =
-      revalidates || (action == MountAction::kRaiseSize && activity.writable_handle_count > 0);
-  if (follows_changes && activity.propagated_change_count >= change_count) co_return {};
+      action == MountAction::kApplyChanges ||
+      (action == MountAction::kResize && activity.writable_handle_count > 0);
+  if (follows_changes && activity.propagated_change_count >= activity.change_count) co_return {};
   // A round for each process of a file that all nodes write would overload its primary.
   if (follows_changes && activity.may_defer_flushes && activity.writable_handle_count > 1) {
     CO_ASSIGN_OR_RETURN(const bool is_needed, co_await may_have_readers(client, file, timeout));
     if (!is_needed) co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await share_request(client, file, action, timeout));
-  if (revalidates) activity.record_propagation(change_count);
-  co_return {};
+  co_return co_await share_request(client, file, action, timeout);
 }
 
 Task<Result<UpdateMount::Reply>> serve_mount_update(Client& client, UpdateMount request) {
   if (request.lease != client.node.membership.get_lease_id()) co_return Error{kNotServing};
-  UpdateMount::Reply reply;
-  if (const FileCache::MountHandler& handler = client.cache.get_mount_handler())
-    reply.has_readers = co_await handler(request.file, request.action);
-  co_return reply;
+  const FileCache::MountHandler& handler = client.cache.get_mount_handler();
+  if (!handler) co_return MountState();
+  co_return co_await handler(std::move(request.update));
 }
 
 }  // namespace mayfly

@@ -76,7 +76,8 @@ Task<Status> mark_damaged(Client& client, FileId id, bool keeps_readable, Deadli
   FileRef file = client.cache.get_file(id);
   FileActivity& activity = file->get_activity();
   const AttributeChange change{.marks_damaged = true, .keeps_readable = keeps_readable};
-  ++activity.change_count;  // The close then makes other nodes read their mapped pages again.
+  // The next sync then makes other nodes read their mapped pages again.
+  activity.record_change({0, kMaxFileSize});
   if (!has_pending_requests(activity) && has_marks(client, *file, change)) co_return {};
   ++activity.damage_report_count;
   if (!keeps_readable) ++activity.unreadable_report_count;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/byte_range_set.h"
 #include "base/condition.h"
 #include "fs/api/file_system.h"
 #include "fs/io/sync_tracker.h"
@@ -62,7 +63,8 @@ struct FileActivity {
   uint64_t polled_serial = 0;  ///< Of the last `unpublished` that a poll has returned.
   uint64_t change_count = 0;   ///< Of the writes and truncates through handles that have ended.
   uint64_t propagated_change_count = 0;  ///< Those that no other node's kernel can have missed.
-  bool has_found_readers = false;        ///< `MountAction::kFindReaders` has failed with EBUSY.
+  ByteRangeSet changed_ranges;     ///< Of the others, unless a request with them is in flight.
+  bool has_found_readers = false;  ///< `MountAction::kFindReaders` has failed with EBUSY.
   std::optional<uint64_t> probed_deferral_serial;  ///< `deferral_serial` at its last request.
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
@@ -73,7 +75,13 @@ struct FileActivity {
   /// Returns whether the inode has yet to learn that the file is damaged or incomplete.
   bool has_pending_marks() const { return damage_report_count > 0 || kill_report_count > 0; }
 
+  void record_change(ByteRange range) {
+    ++change_count;
+    changed_ranges.add_range(range);
+  }
+
   void record_propagation(uint64_t count) {
+    if (count == change_count) changed_ranges = {};
     propagated_change_count = std::max(propagated_change_count, count);
   }
 

@@ -226,6 +226,7 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
   WritePayload payload(client.memory, request.update.blocks, offset, bytes);
   scope.payload = &payload;
   Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
+  file.activity->record_change({piece.begin, piece.end});
   if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_write_forgotten")) {
     client.node.executor.spawn(
         hold_until_cancelled(client, client.cache.get_file(file.get_id()), shard));

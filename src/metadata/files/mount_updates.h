@@ -3,9 +3,13 @@
 // The kernel uses and changes its cached pages without a request, so the primary has the mounts of
 // the nodes that have a file open update them. That takes no latch, and concurrent requests share
 // one round of calls.
+//
+// A sync calls a mount only if that may have a page in a changed range, or has not been told of the
+// new size. The size concerns a mount without pages too: a page fault beyond the kernel's size
+// raises SIGBUS without a request.
 
 #include "metadata/metadata_shard.h"
-#include "metadata/protocol/mount_action.h"
+#include "metadata/protocol/mount_update.h"
 
 namespace mayfly {
 
@@ -16,18 +20,18 @@ struct UpdateMounts {
 
   FileId file;
   MountAction action = MountAction::kWriteBack;
+  FileChanges changes;
+
+  bool is_valid() const { return changes.min_size <= kMaxFileSize; }
 };
 
 struct UpdateMount {
   static constexpr std::string_view kName = "metadata.update_mount";
   static constexpr Channel kChannel = Channel::kMetadata;
-  struct Reply {
-    bool has_readers = false;
-  };
+  using Reply = MountState;
 
-  FileId file;
+  MountUpdate update;
   LeaseId lease;  ///< See `EndDeferral`.
-  MountAction action = MountAction::kWriteBack;
 };
 
 /// Returns whether a member other than the sender may have `file` open.

@@ -4,12 +4,14 @@
 
 namespace mayfly {
 
-/// See mount_updates.h.
+/// See metadata/files/mount_updates.h.
 enum class MountAction : uint8_t {
-  kWriteBack,    ///< Store the pages whose writeback `munmap` has only queued.
-  kRevalidate,   ///< Bring the kernel's size and pages up to date.
-  kFindReaders,  ///< Change nothing, but fail with EBUSY if a mount has a readable descriptor.
-  kRaiseSize,    ///< As `kRevalidate`, if the kernel's size is too low for a readable descriptor.
+  kWriteBack,      ///< Store the pages whose writeback `munmap` has only queued.
+  kRevalidate,     ///< Bring the kernel's size and all its pages up to date.
+  kFindReaders,    ///< Change nothing, but fail with EBUSY if a mount has a readable descriptor.
+  kResize,         ///< Follow a truncate or `fallocate`, on the mounts with a readable descriptor.
+  kApplyChanges,   ///< Follow the sender's synced changes: raise the size, and drop their pages.
+  kAnnouncePages,  ///< Call no mount, and void the sender's `MountState::page_extent`.
 };
 
 }  // namespace mayfly

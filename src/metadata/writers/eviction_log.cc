@@ -42,6 +42,12 @@ bool EvictionLog::is_in_grace_period(NodeId node) const {
   return context_.executor.get_time() < time + kGracePeriod && !is_dead({node, {epoch.value - 1}});
 }
 
+bool EvictionLog::was_evicted_within(NodeId node, Duration duration) const {
+  const auto found = silent_evictions_.find(node);
+  return found != silent_evictions_.end() &&
+         context_.executor.get_time() < found->second.time + duration;
+}
+
 std::vector<NodeId> EvictionLog::list_nodes_in_grace_period(Epoch last_epoch) const {
   std::vector<NodeId> nodes;
   for (const auto& [node, eviction] : silent_evictions_) {

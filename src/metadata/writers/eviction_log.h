@@ -32,6 +32,9 @@ class EvictionLog {
   /// Returns the nodes whose running grace period began in an epoch up to `last_epoch`.
   std::vector<NodeId> list_nodes_in_grace_period(Epoch last_epoch) const;
 
+  /// Returns whether `node` was evicted as silent within the last `duration`.
+  bool was_evicted_within(NodeId node, Duration duration) const;
+
   /// Returns whether a silent node was ever evicted.
   bool has_silent_eviction() const { return !silent_evictions_.empty(); }
 

@@ -34,6 +34,8 @@ VISIBILITY_TESTS = {
     "preload/test_direct_descriptors.py": ["bypasses_the_page_cache and fopen_truncate",
                                            "keep_fcntl_locks", "after_the_mapping_ends"],
     "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
+    "semantics/test_sync_visibility.py": ["another_nodes_sync and write-msync", "found_no_page"],
+    "page_cache/test_page_cache_faults.py": ["dirty_mapping_of_an_isolated_node and not clean"],
     "semantics/test_growing_files.py": ["each_unflushed_write and fuse"],
     "semantics/test_posix_directory_times.py": ["every_change_of_an_entry"],
     "semantics/test_posix_sizes.py": ["lock_brings_the_latest_size and read_write"],

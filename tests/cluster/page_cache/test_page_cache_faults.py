@@ -189,10 +189,10 @@ def store_byte(offset):
 
 
 @pytest.mark.parametrize("is_dirty", [
-    pytest.param(False, id="clean", marks=pytest.mark.xfail(
-        KERNEL_VERSION < (6, 5), strict=True, raises=AssertionError, reason="no cachestat")),
+    pytest.param(False, id="clean"),
     pytest.param(True, id="dirty", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="the invalidation waits for a writeback")),
+        KERNEL_VERSION >= (6, 16), strict=True, raises=AssertionError,
+        reason="the invalidation waits for a writeback")),
 ])
 def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster, is_dirty):
     """The first page is dirty, and `is_dirty` applies to the second."""
@@ -211,8 +211,7 @@ def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster, is_
         try:
             with open_descriptor(path, os.O_WRONLY) as descriptor:
                 os.pwrite(descriptor, b"new", mmap.PAGESIZE)
-            time.sleep(1)  # Exceeds the 250 ms for which a clean writable mapping stays cached.
-            if not is_dirty and KERNEL_VERSION >= (6, 5):
+            if not is_dirty or KERNEL_VERSION < (6, 16):
                 wait_until(lambda: writer.call(count_resident_pages, mmap.PAGESIZE) == 0, 20)
             page_count = writer.call(count_resident_pages, mmap.PAGESIZE)
         finally:
@@ -228,8 +227,6 @@ def revalidate_in_background():
     threading.Thread(target=repeat_stat, daemon=True).start()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the drop waits for a revalidation that waits for the network")
 def test_busy_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster):
     with require_success():
         cluster = start_cluster(node_count=3)

@@ -33,30 +33,24 @@ def get_fsync_error(descriptor):
     return 0
 
 
-@pytest.mark.parametrize("run_calls", [
-    pytest.param(map, id="sequential"),
-    pytest.param(run_in_parallel, id="concurrent", marks=pytest.mark.xfail(
-        strict=False, raises=AssertionError, reason="both compare before either writes")),
-])
+@pytest.mark.parametrize("run_calls", [map, run_in_parallel], ids=["sequential", "concurrent"])
 def test_one_of_two_conflicting_increments_fails(paths, run_calls):
-    def store_increment(rank):
-        mappings[rank][0] = values[rank] + 1
-        return get_fsync_error(descriptors[rank])
-
     for index in range(20):
         counter_paths = [path.with_name(str(index)) for path in paths]
         with map_under_shared_locks(counter_paths) as (descriptors, mappings):
-            values = [mapping[0] for mapping in mappings]
-            assert sorted(run_calls(store_increment, [0, 1])) == [0, errno.EIO]
+            for mapping, value in [(mapping, mapping[0]) for mapping in mappings]:
+                mapping[0] = value + 1
+            assert sorted(run_calls(get_fsync_error, descriptors)) == [0, errno.EIO]
         assert counter_paths[2].read_bytes() == b"\1\0"
 
 
-def test_second_of_two_dirty_conflicting_pages_fails(paths):
+def test_increments_between_syncs_are_all_counted(paths):
     with map_under_shared_locks(paths) as (descriptors, mappings):
-        for mapping, value in [(mapping, mapping[0]) for mapping in mappings]:
-            mapping[0] = value + 1
-        assert sorted(map(get_fsync_error, descriptors)) == [0, errno.EIO]
-    assert paths[2].read_bytes() == b"\1\0"
+        for _ in range(10):
+            for descriptor, mapping in zip(descriptors, mappings):
+                mapping[0] += 1
+                os.fsync(descriptor)
+    assert paths[2].read_bytes() == bytes([20, 0])
 
 
 def test_disjoint_stores_are_merged(paths):

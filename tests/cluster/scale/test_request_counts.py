@@ -66,3 +66,21 @@ def test_shared_file_costs_no_request_for_each_open(start_store, syncs, write_re
         files.callback(os.close, descriptor)
         os.write(descriptor, b"x")
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == offset + 65
+
+
+def test_syncs_of_a_shared_file_cost_no_request_for_each_node(start_store):
+    """Every `fsync` and `close` extends a file that all nodes have open with `O_RDWR`."""
+    node_count = 8
+    store = start_store(node_count)
+    offset = 64 << 20  # Writes to the first chunk would publish the size themselves.
+    with ExitStack() as stack:
+        (store.mounts[0] / "checkpoint").touch()
+        files = [stack.enter_context(open(mount / "checkpoint", "r+b")) for mount in store.mounts]
+        previous_count = count_served_requests(store)
+        for index, file in enumerate(files):
+            os.pwrite(file.fileno(), b"x", offset + index)
+            os.fsync(file.fileno())
+        for index, file in enumerate(files):
+            os.pwrite(file.fileno(), b"x", offset + node_count + index)
+            file.close()
+        assert count_served_requests(store) - previous_count <= 12 * node_count

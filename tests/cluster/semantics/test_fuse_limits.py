@@ -45,16 +45,6 @@ def test_store_of_the_value_in_an_outdated_page_is_written(paths):
     assert paths[2].read_bytes() == b"a"
 
 
-@expect_failure("an fsync updates no other mount")
-def test_mapping_sees_another_nodes_fsync(paths):
-    paths[0].write_bytes(b"old")
-    with map_file(paths[0]) as mapping, open_descriptor(paths[1], os.O_RDWR) as writer:
-        assert mapping[:] == b"old"
-        os.write(writer, b"new")
-        os.fsync(writer)
-        assert mapping[:] == b"new"
-
-
 @expect_failure("Linux sends no request for flock on a directory")
 def test_directory_flock_excludes_another_node(directories):
     with open_descriptor(directories[0], os.O_RDONLY) as first:

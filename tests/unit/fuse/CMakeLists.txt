@@ -1,1 +1,1 @@
-mayfly_add_test(fuse mayfly_fuse mayfly_simulator)
+mayfly_add_test(fuse mayfly_fuse mayfly_fixture)

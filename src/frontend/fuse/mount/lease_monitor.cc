@@ -7,10 +7,6 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 
-/// A late renewal, as after a suspension of the job, must not drop the pages of writable mappings,
-/// which transfers may have pinned. An eviction can come earlier than this.
-constexpr Duration kRenewalTimeout = 250ms;
-
 /// Returns once the lease may have expired, even if it has been renewed since.
 Task<> wait_for_expiry(Executor& executor, const Membership& membership) {
   TimePoint expiry;
@@ -28,7 +24,7 @@ Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page
     const LeaseId lease = membership.get_lease_id();
     co_await wait_for_expiry(executor, membership);
     if (!membership.has_lease()) page_cache.drop_all_pages(/*keeps_writable_mappings=*/true);
-    TimePoint deadline = executor.get_time() + kRenewalTimeout;
+    TimePoint deadline = executor.get_time() + kMappedPageDropDelay;
     while (!membership.has_lease()) {
       if (executor.get_time() >= deadline) {
         // A read-only store would refuse the writeback of dirty pages.

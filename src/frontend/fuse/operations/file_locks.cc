@@ -43,7 +43,11 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
     if (!is_unlock) CO_RETURN_IF_ERROR(prepared);
   }
   CO_RETURN_IF_ERROR(co_await apply_lock(file, lock, std::move(wait)));
-  if (is_unlock) co_return prepared;
+  if (is_unlock) {
+    const Status propagated =
+        co_await file_system_.update_mounts(file.id, MountAction::kApplyChanges);
+    co_return prepared ? propagated : prepared;
+  }
   ever_locked_files_.insert(file.id);
 
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));

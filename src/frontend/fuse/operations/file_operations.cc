@@ -260,7 +260,7 @@ Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   // A writeback does not name the process that has stored.
   const bool may_have_written = cause != kNonWriter || writers_.has_writeback({info.fh});
   if (synced && may_have_written && get_file(info).is_writable)
-    synced = co_await file_system_.update_mounts(get_file(info).id, MountAction::kRevalidate);
+    synced = co_await file_system_.update_mounts(get_file(info).id, MountAction::kApplyChanges);
   if (!synced || !get_file(info).is_read_write) co_return synced;
   // The close of a duplicate, as in a child, must not take the error from the writer.
   co_return page_cache_.check_writebacks(get_file(info));
@@ -272,7 +272,7 @@ Task<Status> FileOperations::release_file(fuse_file_info info) {
   // Stores may have followed the last FLUSH. No call waits for a RELEASE.
   if (writers_.has_writeback(file.handle)) {
     (co_await CurrentExecutor())
-        .spawn(discard_status(file_system_.update_mounts(file.id, MountAction::kRevalidate)));
+        .spawn(discard_status(file_system_.update_mounts(file.id, MountAction::kApplyChanges)));
   }
   write_calls_.remove_handle(file.handle);
   append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
@@ -307,7 +307,7 @@ bool FileOperations::needs_cached_descriptor(KernelFile file) const {
 }
 
 Task<Result<IoctlReply>> FileOperations::write_back_mappings(uint64_t inode_number) {
-  co_await page_cache_.update_mount(decode_inode_number(inode_number), MountAction::kWriteBack);
+  co_await page_cache_.update_mount({decode_inode_number(inode_number), MountAction::kWriteBack});
   co_return IoctlReply();
 }
 

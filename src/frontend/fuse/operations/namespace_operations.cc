@@ -90,9 +90,7 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
       co_await (handle ? file_system_.truncate_file(*handle, change)
                        : resolver_.use_pin_if_freed(caller, file,
                                                     file_system_.set_attributes(file, change))));
-  // After unsynced writes, even a lower size can exceed that in another node's kernel.
-  if (change.size > 0U)
-    CO_RETURN_IF_ERROR(co_await page_cache_.propagate_resize(file, *change.size));
+  if (change.size) CO_RETURN_IF_ERROR(co_await page_cache_.propagate_resize(file, *change.size));
   resolver_.get_retained_attributes().record_attributes(attributes);
   co_return attributes;
 }

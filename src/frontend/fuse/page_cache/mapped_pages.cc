@@ -386,20 +386,31 @@ Task<Status> MappedPages::record_partial_write(KernelFile file, uint64_t offset,
 
 Task<Status> MappedPages::write_changes(MappedFile& mapped, KernelFile file, uint64_t offset,
                                         std::span<const std::byte> bytes) {
+  std::vector<std::byte> expected_bytes(has_shared_flock(file.id) ? bytes.size() : 0);
   CO_ASSIGN_OR_RETURN(const ChangedRanges changes,
-                      co_await find_changes(mapped, file, offset, bytes));
+                      co_await find_changes(mapped, file, offset, bytes, expected_bytes));
   mapped.is_modified |= !changes.get_ranges().empty();
-  co_return co_await run_concurrently(
-      changes.get_ranges().size(), kWritebackConcurrency, [&](size_t index) {
-        const auto [begin, end] = changes.get_ranges()[index];
-        return file_system_.write_masked_bytes(
-            file.handle, begin, bytes.subspan(begin - offset, end - begin), changes.get_mask());
-      });
+  const auto write_range = [&](size_t index) {
+    const auto [begin, end] = changes.get_ranges()[index];
+    const PageView changed = bytes.subspan(begin - offset, end - begin);
+    if (expected_bytes.empty())
+      return file_system_.write_masked_bytes(file.handle, begin, changed, changes.get_mask());
+    const PageView expected = PageView(expected_bytes).subspan(begin - offset, end - begin);
+    return file_system_.write_file_if(file.handle, begin, changed, {expected, &changes.get_mask()});
+  };
+  const Status status =
+      co_await run_concurrently(changes.get_ranges().size(), kWritebackConcurrency, write_range);
+  if (status.get_code() != ECANCELED && status.get_code() != EALREADY) co_return status;
+  co_return make_error(EIO, "a store into the pages at offset {} coincides with another write",
+                       offset);
 }
 
+/// Unless `expected_bytes` is empty, it fails if another writer has changed one of the modified
+/// bytes, and fills `expected_bytes` with the stored ones that it has compared.
 Task<Result<ChangedRanges>> MappedPages::find_changes(const MappedFile& mapped, KernelFile file,
                                                       uint64_t offset,
-                                                      std::span<const std::byte> bytes) {
+                                                      std::span<const std::byte> bytes,
+                                                      std::span<std::byte> expected_bytes) {
   const size_t page_size = get_page_size();
   const uint64_t length = divide_rounding_up(bytes.size(), page_size) * page_size;
   CO_ASSIGN_OR_RETURN(const ReadResult data,
@@ -407,6 +418,10 @@ Task<Result<ChangedRanges>> MappedPages::find_changes(const MappedFile& mapped, 
   // A store never extends a file, so a truncate has removed the bytes beyond `data.length`.
   written_pages_.exclude_range({file.id, offset + data.length, offset + length});
   bytes = bytes.first(std::min<uint64_t>(bytes.size(), data.length));
+  const bool refuses_conflicts = !expected_bytes.empty();
+  if (refuses_conflicts) {
+    copy_blocks(slice_blocks(data.blocks, offset, offset + bytes.size()), offset, expected_bytes);
+  }
   ChangedRanges changes(offset, kMaxWritebackGap);
   for (; !bytes.empty(); offset += page_size) {
     // The kernel cuts the last page at the end of the file.
@@ -421,7 +436,6 @@ Task<Result<ChangedRanges>> MappedPages::find_changes(const MappedFile& mapped, 
     const auto found = mapped.ranges_beyond_size.find(offset);
     const auto beyond_size =
         found == mapped.ranges_beyond_size.end() ? ChangedRanges::Range() : found->second;
-    const bool refuses_conflicts = has_shared_flock(file.id);
     bool is_ambiguous = false;
     co_await RunUnlocked([&] {
       const Page stored = copy_page(data, offset);

@@ -145,7 +145,8 @@ class MappedPages {
   Task<Status> write_changes(MappedFile& mapped, KernelFile file, uint64_t offset,
                              std::span<const std::byte> bytes);
   Task<Result<ChangedRanges>> find_changes(const MappedFile& mapped, KernelFile file,
-                                           uint64_t offset, std::span<const std::byte> bytes);
+                                           uint64_t offset, std::span<const std::byte> bytes,
+                                           std::span<std::byte> expected_bytes);
   Task<Status> report_failed_writeback(FileId file, uint64_t offset, Status status);
   Task<Result<std::vector<FileRange>>> find_stale_ranges(MappedFile& mapped, FileRange range);
   bool has_shared_flock(FileId file) const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/task_group.h"
 #include "frontend/fuse/mount/task_timeout.h"
 #include "fs/api/client.h"
 
@@ -15,11 +14,6 @@ constexpr uint64_t kMaxClosedFileCount = 256;
 /// `sendfile`, `splice` and mappings use the kernel's pages and size without any request, so files
 /// are also revalidated this often. That costs a message only while another node is writing.
 constexpr Duration kPollInterval = 250ms;
-
-/// The default `dirty_expire_centisecs` and `dirty_writeback_centisecs` together.
-constexpr Duration kMaxDirtyTime = 35s;
-
-constexpr size_t kRevalidationConcurrency = 16;
 
 /// The kernel keeps a partly written page locked until the reply to its WRITE.
 constexpr Duration kLockedPageTimeout = 20ms;
@@ -141,6 +135,7 @@ Task<Result<MappedPages::Transfer>> PageCache::begin_write(KernelFile file, uint
     co_return MappedPages::Transfer();
   }
   cached.has_pages = cached.has_cached_write = true;
+  CO_RETURN_IF_ERROR(co_await page_extents_.add_pages(range));
   CO_ASSIGN_OR_RETURN(MappedPages::Transfer transfer,
                       co_await mapped_pages_.record_write(file, offset, bytes));
   if (may_be_zeroed) {
@@ -154,7 +149,6 @@ Task<Result<MappedPages::Transfer>> PageCache::begin_write(KernelFile file, uint
 
 Task<Status> PageCache::finish_write(KernelFile file, FileRange range, uint64_t stored_offset) {
   const FilePointer cached = files_.at(file.id);
-  ++cached->write_count;
   if (!file.is_direct) {
     if (stored_offset != range.begin) {
       co_await abort_write(file, range);
@@ -211,16 +205,6 @@ Task<> PageCache::invalidate_written_pages(FileRange range, Duration timeout) {
   if (!co_await wait_with_timeout(executor_, discard_status(pages_.invalidate_pages(range, 0)),
                                   timeout))
     mark_outdated(range.file);  // The next `read` then waits for it.
-}
-
-Task<> PageCache::delay_writeback(FileId file, std::function<Task<bool>()> is_awaited) {
-  const auto is_delayed = [&] {
-    return executor_.get_time() < writeback_resume_time_ && files_.at(file)->write_back_count == 0;
-  };
-  while (is_delayed()) {
-    if (co_await is_awaited()) co_return;
-    if (is_delayed()) co_await writebacks_resumed_.wait(executor_.get_time() + kPollInterval);
-  }
 }
 
 Task<> PageCache::write_back_pages(KernelFile file, uint64_t offset, std::span<std::byte> bytes) {
@@ -303,6 +287,7 @@ PageCache::FilePointer PageCache::find_file(FileId file) const {
 
 void PageCache::erase_file(FileId file) {
   files_.erase(file);
+  page_extents_.remove_file(file);
   descriptors_.close_file(file);
 }
 
@@ -317,70 +302,6 @@ Task<> PageCache::forget_file(FilePointer cached, uint64_t open_serial) {
   // It fails only if the mount is gone.
   std::ignore = co_await pages_.invalidate_pages({file, 0, kMaxFileSize}, 0);
   if (is_still_closed()) erase_file(file);
-}
-
-// The next `read` reports a failed revalidation, and a failed writeback marks the file.
-Task<bool> PageCache::update_mount(FileId file, MountAction action) {
-  if (!is_file_open(file) || action == MountAction::kFindReaders) co_return has_readers(file);
-  if (action == MountAction::kWriteBack) {
-    std::ignore = co_await write_back_file(file);
-    if (!find_file(file)) descriptors_.close_file(file);
-  } else if (action == MountAction::kRaiseSize) {
-    if (has_readers(file)) co_await serve_size_update(find_file(file));
-  } else {
-    mark_outdated(file);  // The writer may not have published its changes.
-    const Result<Attributes> attributes = co_await file_system_.measure_attributes(file);
-    if (attributes) std::ignore = co_await revalidate_file(*attributes);
-  }
-  co_return has_readers(file);
-}
-
-std::vector<FileId> PageCache::list_readable_files() const {
-  std::vector<FileId> files;
-  for (const auto& [file, cached] : files_) {
-    if (has_readers(file)) files.push_back(file);
-  }
-  return files;
-}
-
-void PageCache::drop_all_pages(bool keeps_writable_mappings) {
-  std::vector<FileId> files = list_readable_files();
-  // An invalidation of dirty pages keeps its thread until their writeback has ended.
-  std::ranges::partition(files, [this](FileId file) { return !may_be_mapped(file); });
-  for (const FileId file : files) {
-    if (keeps_writable_mappings && may_be_mapped(file)) break;
-    if (may_be_mapped(file)) {
-      writeback_resume_time_ = executor_.get_time() + kMaxDirtyTime;
-      executor_.spawn(drop_mapped_pages(file));
-    } else {
-      // It fails only if the mount is gone.
-      executor_.spawn(discard_status(invalidate_range({file, 0, kMaxFileSize})));
-    }
-  }
-}
-
-/// An invalidation stops at the first dirty page until its writeback has ended.
-Task<> PageCache::drop_mapped_pages(FileId file) {
-  Result<std::vector<FileRange>> clean = co_await descriptors_.find_clean_ranges(file);
-  if (!find_file(file)) descriptors_.close_file(file);
-  std::vector<FileRange> ranges = clean ? *std::move(clean) : std::vector<FileRange>();
-  ranges.push_back({file, 0, kMaxFileSize});
-  // It fails only if the mount is gone.
-  for (const FileRange& range : ranges) std::ignore = co_await invalidate_range(range);
-}
-
-void PageCache::resume_writebacks() {
-  writeback_resume_time_ = {};
-  writebacks_resumed_.notify_all();
-}
-
-Task<> PageCache::revalidate_readable_files() {
-  const std::vector<FileId> files = list_readable_files();
-  const auto revalidate = [&](size_t index) -> Task<Status> {
-    co_await update_mount(files[index], MountAction::kRevalidate);
-    co_return {};
-  };
-  std::ignore = co_await run_concurrently(files.size(), kRevalidationConcurrency, revalidate);
 }
 
 Task<> PageCache::poll_read_only_files() {

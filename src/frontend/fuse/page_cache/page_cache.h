@@ -8,6 +8,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "frontend/fuse/page_cache/mapped_pages.h"
+#include "frontend/fuse/page_cache/page_extents.h"
+#include "metadata/protocol/mount_update.h"
 
 namespace mayfly {
 
@@ -129,14 +131,14 @@ class PageCache {
   /// failure. No request whose caller holds the inode lock may wait for it.
   Task<> revalidate_with_inode_lock(Attributes attributes);
 
-  /// Serves `UpdateMount`, and returns `has_readers(file)`.
-  Task<bool> update_mount(FileId file, MountAction action);
+  /// Serves `UpdateMount`.
+  Task<MountState> update_mount(MountUpdate update);
 
-  /// Raises other nodes' sizes after a pending truncate or `fallocate` has brought `file` to
+  /// Updates other nodes' mounts after a pending truncate or `fallocate` has brought `file` to
   /// `size`.
   Task<Status> propagate_resize(FileId file, uint64_t size);
 
-  /// The same after a sync of WRITE requests. The caller of the request holds no page lock.
+  /// The same after a sync. The caller of the request holds the inode lock, and no page lock.
   Task<Status> propagate_writes(FileId file);
 
   /// Starts dropping the pages of all open files, so that their next use sends a request.
@@ -186,6 +188,7 @@ class PageCache {
     uint64_t padding_offset = kMaxFileSize;  ///< The lowest end of a short READ since an extension.
     uint64_t loaded_size = 0;                ///< The largest size in a load that may be pending.
     uint64_t written_end = 0;                ///< No `write` has raised the kernel's size beyond it.
+    std::vector<ByteRange> pending_reads;    ///< The kernel keeps their pages locked.
     std::optional<ForcedReply> forced_reply;
     std::optional<TimePoint> resize_time;
     bool has_pages = false;
@@ -198,10 +201,8 @@ class PageCache {
     bool is_quiescent = false;          ///< `validated` has no writer, and the kernel has its size.
     bool has_deferred_size_update = false;  ///< `serve_size_update` has returned without one.
     size_t propagating_resize_count = 0;    ///< Calls of `propagate_resize` in progress.
-    uint64_t write_count = 0;               ///< Of the WRITE requests that were no writebacks.
-    uint64_t propagated_write_count = 0;
-    uint64_t open_serial = 0;      ///< Identifies the last `add_file`.
-    uint64_t outdated_serial = 0;  ///< Identifies the last `mark_outdated`.
+    uint64_t open_serial = 0;               ///< Identifies the last `add_file`.
+    uint64_t outdated_serial = 0;           ///< Identifies the last `mark_outdated`.
     std::unique_ptr<CreditPool> update_mutex;
     std::shared_ptr<InodeLockHold> inode_lock;  ///< See `load_size`.
 
@@ -221,8 +222,6 @@ class PageCache {
   void erase_file(FileId file);
   Task<> forget_file(FilePointer cached, uint64_t open_serial);
   Task<> invalidate_written_pages(FileRange range, Duration timeout);
-  std::vector<FileId> list_readable_files() const;
-  Task<> drop_mapped_pages(FileId file);
   Task<> poll_read_only_files();
   Task<Status> poll_file(FileId file);
 
@@ -236,6 +235,14 @@ class PageCache {
   Task<> serve_size_update(FilePointer cached);
   Task<> update_size_beyond(FileId file, uint64_t size);
 
+  // In page_cache_leases.cc.
+  std::vector<FileId> list_readable_files() const;
+  Task<> drop_pages(FilePointer cached);
+  Task<> drop_unlocked_pages(const CachedFile& cached, ByteRange range);
+
+  // In page_cache_syncs.cc.
+  Task<Status> apply_changes(FilePointer cached, FileChanges changes);
+
   // In page_cache_updates.cc.
   Task<> raise_kernel_size(FileId file, uint64_t size);
   Task<> extend_before_truncate_reply(FileId file, uint64_t size);
@@ -248,7 +255,7 @@ class PageCache {
   Task<Result<bool>> try_update(CachedFile& cached, Attributes attributes);
   Task<Result<bool>> try_update_size(CachedFile& cached, Attributes attributes);
   Task<Result<uint64_t>> drop_padding(CachedFile& cached, uint64_t kernel_size);
-  Task<Status> drop_stale_pages(CachedFile& cached, bool is_damaged);
+  Task<Status> drop_stale_pages(CachedFile& cached, FileRange range, bool is_damaged = false);
   Task<Result<KernelAttributes>> get_kernel_attributes(CachedFile& cached);
 
   Executor& executor_;
@@ -258,6 +265,7 @@ class PageCache {
   const LockInspector may_hold_inode_lock_;
   const FaultInspector is_in_page_fault_;
   MappedPages mapped_pages_;
+  PageExtents page_extents_{executor_, file_system_};
   absl::flat_hash_map<FileId, FilePointer> files_;
   /// Until these times a forced reply may be pending, by hash. A collision costs only a wait.
   std::array<TimePoint, 1021> forced_reply_deadlines_ = {};

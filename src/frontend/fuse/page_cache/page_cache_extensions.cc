@@ -1,8 +1,8 @@
-// The part of `PageCache` that raises the sizes in other nodes' kernels.
+// The part of `PageCache` that passes a truncate or `fallocate` on to other nodes' kernels.
 //
 // A kernel raises SIGBUS for a page beyond its size, and omits from a writeback the stores into its
 // last page that lie beyond it. It sends no request in either case. So an extension reaches all
-// kernels before the truncate, `fallocate` or sync returns.
+// kernels before the call returns.
 
 #include "frontend/fuse/page_cache/page_cache.h"
 #include "fs/api/client.h"
@@ -19,22 +19,12 @@ Task<Status> PageCache::propagate_resize(FileId file, uint64_t size) {
   const FilePointer cached = find_file(file);
   if (cached) ++cached->propagating_resize_count;
   size_update_changed_.notify_all();
-  const Status status = co_await file_system_.update_mounts(file, MountAction::kRaiseSize);
+  const Status status = co_await file_system_.update_mounts(file, MountAction::kResize);
   if (cached && --cached->propagating_resize_count == 0 &&
       std::exchange(cached->has_deferred_size_update, false)) {
     executor_.spawn(update_size_beyond(file, size));
   }
   co_return status.get_code() == ESTALE ? Status() : status;
-}
-
-Task<Status> PageCache::propagate_writes(FileId file) {
-  const FilePointer cached = files_.at(file);
-  const uint64_t write_count = cached->write_count;
-  if (cached->propagated_write_count >= write_count) co_return {};
-  CO_RETURN_IF_ERROR(
-      co_await lend_inode_lock(file, file_system_.update_mounts(file, MountAction::kRaiseSize)));
-  cached->propagated_write_count = std::max(cached->propagated_write_count, write_count);
-  co_return {};
 }
 
 /// The kernel's size cannot change during a resize on this node, which may be waiting for the node
@@ -59,10 +49,15 @@ Task<> PageCache::serve_size_update(FilePointer cached) {
   }
 }
 
-/// Revalidates `file` if it is longer than `size`. The next `read` reports a failure.
+/// Revalidates `file` if it is longer than `size`, or if a truncate has removed bytes that the
+/// kernel may have. The next `read` reports a failure.
 Task<> PageCache::update_size_beyond(FileId file, uint64_t size) {
   const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
-  if (attributes && attributes->size > size) std::ignore = co_await revalidate_file(*attributes);
+  const FilePointer cached = find_file(file);
+  if (!attributes || !cached) co_return;
+  const bool is_truncated = attributes->truncate_count != cached->validated.truncate_count;
+  if (attributes->size > size || (is_truncated && (attributes->size < size || cached->has_pages)))
+    std::ignore = co_await revalidate_file(*attributes);
 }
 
 }  // namespace mayfly

@@ -40,6 +40,12 @@ Task<Result<MappedPages::PageData>> PageCache::read_pages(KernelFile file, uint6
   const FilePointer cached = files_.at(file.id);
   const TimePoint start_time = executor_.get_time();
   cached->has_pages = true;
+  const ByteRange range = {offset, offset + length};
+  cached->pending_reads.push_back(range);
+  const absl::Cleanup end_read = [&] {
+    cached->pending_reads.erase(std::ranges::find(cached->pending_reads, range));
+  };
+  CO_RETURN_IF_ERROR(co_await page_extents_.add_pages({file.id, range.begin, range.end}));
   while (true) {
     CO_ASSIGN_OR_RETURN(MappedPages::PageData data,
                         co_await mapped_pages_.read_pages(file, offset, length));
@@ -336,7 +342,8 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
   cached.is_quiescent = false;
   const uint64_t outdated_serial = cached.outdated_serial;
   if (cached.is_older_than(attributes)) {
-    CO_RETURN_IF_ERROR(co_await drop_stale_pages(cached, attributes.is_damaged));
+    CO_RETURN_IF_ERROR(
+        co_await drop_stale_pages(cached, {attributes.id, 0, kMaxFileSize}, attributes.is_damaged));
     if (cached.outdated_serial == outdated_serial) {
       cached.has_unrecorded_pages = false;
       cached.validated = attributes;
@@ -443,9 +450,8 @@ Task<Result<uint64_t>> PageCache::drop_padding(CachedFile& cached, uint64_t kern
   co_return offset;
 }
 
-Task<Status> PageCache::drop_stale_pages(CachedFile& cached, bool is_damaged) {
+Task<Status> PageCache::drop_stale_pages(CachedFile& cached, FileRange range, bool is_damaged) {
   if (!cached.has_pages) co_return {};
-  const FileRange range = {cached.validated.id, 0, kMaxFileSize};
   // A damaged file may be unreadable, and an access to its mapping must then fail too.
   if (may_be_mapped(range.file) && !cached.has_unrecorded_pages && !is_damaged) {
     const Status compared = co_await mapped_pages_.drop_stale_pages(range);  // A fence fails it.

@@ -1,0 +1,209 @@
+// Which mounts a sync calls, and what it leaves in their kernels. Some tests run one scenario with
+// and without a rule that makes it safe to omit a mount.
+
+#include "metadata/files/mount_updates.h"
+
+#include <gmock/gmock.h>
+
+#include "fixture/test_cluster.h"
+#include "frontend/fuse/mount/lease_monitor.h"
+#include "frontend/fuse/page_cache/page_cache.h"
+#include "fs/cache/file_cache.h"
+#include "fuse/fake_kernel.h"
+
+namespace mayfly {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+constexpr size_t kPageCount = 8;
+
+/// A node that has the file open with O_RDWR.
+struct TestMount {
+  explicit TestMount(SimulatedNode& simulated_node) : node(simulated_node) {
+    node.get_stack().get_file_cache().set_mount_handler(
+        std::bind_front(&PageCache::update_mount, &cache));
+  }
+
+  void open_file(FileId id) {
+    const OpenedFile opened = *node.run_task(node.get_file_system().open_file(id, kWritable));
+    file = {id, opened.handle, /*is_writable=*/true, /*is_read_write=*/true};
+    EXPECT_TRUE(node.run_task(cache.add_file(file, opened.attributes, /*is_emptied=*/false)));
+  }
+
+  void map_page(uint64_t offset) {
+    kernel.pages[offset] =
+        copy_page(*node.run_task(cache.read_pages(file, offset, get_page_size())), offset);
+  }
+
+  SimulatedNode& node;
+  FakeKernel kernel;
+  PageCache cache{node.get_executor(), node.get_file_system(), kernel, kernel, kMiB};
+  KernelFile file;
+};
+
+ClusterOptions make_mount_options() {
+  ClusterOptions options = make_test_options();
+  options.attach_services = [](SimulatedNode& node) { return std::make_shared<TestMount>(node); };
+  return options;
+}
+
+/// The client writes a file that the observer and the spare node have open.
+struct MappedFile {
+  MappedFile() {
+    mapper.open_file(file.id);
+    bystander.open_file(file.id);
+  }
+
+  void write_byte(uint64_t offset) { cluster.client.write_file(handle, offset, "x").get(); }
+
+  Future<Empty> start_sync() {
+    cluster.client.call(&FileSystem::sync_file, handle).get();
+    return cluster.client.call(&FileSystem::update_mounts, file.id, MountAction::kApplyChanges);
+  }
+
+  /// Returns the requests of the sync.
+  std::vector<FrameSummary> write_and_sync(uint64_t offset) {
+    write_byte(offset);
+    cluster.take_requests();
+    start_sync().get();
+    return cluster.take_requests();
+  }
+
+  const uint64_t page_size = get_page_size();
+  TestCluster cluster{make_mount_options()};
+  const TestFile file = cluster.add_file(make_contents(kPageCount * page_size));
+  TestMount& mapper = cluster.get_node(kSpare).get_services<TestMount>();
+  TestMount& bystander = cluster.get_node(kObserver).get_services<TestMount>();
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+};
+
+size_t count_calls(const std::vector<FrameSummary>& requests, NodeId node) {
+  return std::ranges::count_if(requests, [&](const FrameSummary& request) {
+    return request.message_type == get_message_type<UpdateMount>() && request.destination == node;
+  });
+}
+
+TEST(MountUpdatesTest, SyncCallsOnlyTheMountsWithPagesInItsRanges) {
+  MappedFile mapped;
+  mapped.mapper.map_page(0);
+  mapped.mapper.map_page(mapped.page_size);
+  mapped.write_and_sync(5 * mapped.page_size);
+  auto requests = mapped.write_and_sync(6 * mapped.page_size);
+  EXPECT_EQ(count_calls(requests, kSpare) + count_calls(requests, kObserver), 0);
+  requests = mapped.write_and_sync(1);
+  EXPECT_EQ(count_calls(requests, kSpare), 1);
+  EXPECT_EQ(count_calls(requests, kObserver), 0);
+  EXPECT_THAT(mapped.mapper.kernel.pages, ElementsAre(Key(mapped.page_size)));
+}
+
+TEST(MountUpdatesTest, ExtensionCostsOneCallForEachMountAndNoLookup) {
+  MappedFile mapped;
+  for (const uint64_t size : {10 * mapped.page_size, 11 * mapped.page_size}) {
+    const auto requests = mapped.write_and_sync(size - 1);
+    EXPECT_EQ(count_calls(requests, kObserver), 1);
+    EXPECT_EQ(count_requests<GetInode>(requests), 0);
+    EXPECT_EQ(mapped.bystander.kernel.size, size);
+  }
+}
+
+TEST(MountUpdatesTest, PagesOfAFileThatNobodySyncsAreNotAnnounced) {
+  MappedFile mapped;
+  mapped.cluster.take_requests();
+  mapped.mapper.map_page(0);
+  EXPECT_EQ(count_requests<UpdateMounts>(mapped.cluster.take_requests()), 0);
+}
+
+TEST(MountUpdatesTest, OmittedMountAnnouncesItsFirstPage) {
+  const auto count_stale_pages = [] {
+    MappedFile mapped;
+    mapped.write_and_sync(0);
+    mapped.mapper.map_page(0);
+    mapped.write_and_sync(1);
+    return mapped.mapper.kernel.pages.size();
+  };
+  EXPECT_EQ(count_stale_pages(), 0);
+  EXPECT_EQ(run_with_bug("pages_not_announced", count_stale_pages), 1);
+}
+
+TEST(MountUpdatesTest, AnnouncementVoidsTheReportThatItOvertakes) {
+  const auto count_stale_pages = [] {
+    MappedFile mapped;
+    mapped.write_byte(0);
+    mapped.cluster.filter_replies<UpdateMount>(kSpare, FrameAction::kHold);
+    const Future<Empty> sync = mapped.start_sync();
+    mapped.cluster.run_briefly();
+    mapped.mapper.map_page(0);
+    mapped.cluster.release_frames();
+    sync.get();
+    mapped.write_and_sync(1);
+    return mapped.mapper.kernel.pages.size();
+  };
+  EXPECT_EQ(count_stale_pages(), 0);
+  EXPECT_EQ(run_with_bug("overtaken_page_extent_used", count_stale_pages), 1);
+}
+
+TEST(MountUpdatesTest, ReportOutlastsTheCloseOfItsFile) {
+  MappedFile mapped;
+  TestMount& mapper = mapped.mapper;
+  mapped.write_and_sync(0);
+  mapper.node.run_task(mapper.cache.remove_file(mapper.file));
+  mapper.open_file(mapped.file.id);
+  mapper.map_page(0);
+  mapped.write_and_sync(1);
+  EXPECT_THAT(mapper.kernel.pages, IsEmpty());
+}
+
+TEST(MountUpdatesTest, SyncIsRepeatedWithItsRangesAfterAFailover) {
+  MappedFile mapped;
+  mapped.mapper.map_page(0);
+  mapped.write_byte(0);
+  mapped.cluster.filter_requests<UpdateMount>(kPrimary, FrameAction::kDrop);
+  const Future<Empty> sync = mapped.start_sync();
+  mapped.cluster.run_briefly();
+  EXPECT_FALSE(sync.is_ready());
+  mapped.cluster.crash_and_evict(kPrimary);
+  sync.get();
+  EXPECT_THAT(mapped.mapper.kernel.pages, IsEmpty());
+}
+
+TEST(MountUpdatesTest, IsolatedMountDropsItsPagesDuringARevalidation) {
+  MappedFile mapped;
+  TestMount& mapper = mapped.mapper;
+  mapper.map_page(0);
+  mapped.write_byte(0);
+  const Attributes attributes =
+      *mapper.node.run_task(mapper.node.get_file_system().measure_attributes(mapped.file.id));
+  mapped.cluster.partition_nodes({kSpare});
+  const Future<Empty> revalidation =
+      mapped.cluster.get_client(kSpare).start_task(mapper.cache.revalidate_file(attributes));
+  mapped.cluster.run_briefly();
+  mapper.node.get_executor().post(
+      [&] { mapper.cache.drop_all_pages(/*keeps_writable_mappings=*/false); });
+  mapped.cluster.run_briefly();
+  EXPECT_FALSE(revalidation.is_ready());
+  EXPECT_THAT(mapper.kernel.pages, IsEmpty());
+}
+
+TEST(MountUpdatesTest, SyncWaitsUntilAnIsolatedMountHasDroppedItsPages) {
+  const auto count_stale_pages = [] {
+    MappedFile mapped;
+    TestMount& mapper = mapped.mapper;
+    Executor& executor = mapper.node.get_executor();
+    executor.post([&] {
+      executor.spawn(monitor_lease(executor, mapper.node.get_membership(), mapper.cache));
+    });
+    mapper.map_page(0);
+    mapped.write_byte(0);
+    mapped.cluster.partition_nodes({kSpare});
+    mapped.start_sync().get();
+    return mapper.kernel.pages.size();
+  };
+  EXPECT_EQ(count_stale_pages(), 0);
+  EXPECT_EQ(run_with_bug("page_drop_not_awaited", count_stale_pages), 1);
+}
+
+}  // namespace
+}  // namespace mayfly
