@@ -68,14 +68,17 @@ void add_report_options(CLI::App& app, Direction direction, Arguments& arguments
 }
 
 void add_archive_fault_options(CLI::App& app, StageOutPolicy& policy) {
+  policy.waits_until_job_end = true;
   const auto set_timeout = [&policy](const std::string& text) {
     const Result<Duration> timeout = parse_duration(text);
     if (!timeout) throw CLI::ValidationError("--archive-timeout", timeout.get_error().to_string());
     policy.archive_timeout_ns = timeout->count();
+    policy.waits_until_job_end = false;
   };
   app.add_option_function<std::string>(
          "--archive-timeout", set_timeout,
-         "How long the final stage-out waits for a failing archive (default: 15min)")
+         "How long the final stage-out waits for a failing archive (default: until the job ends, "
+         "or 15min with --fallback-dir)")
       ->type_name("DURATION");
   const auto set_directory = [&policy](const std::string& text) {
     const auto directory = parse_directory(text);

@@ -431,11 +431,15 @@ Status JobStaging::stage_out() {
   StoreAccess store = store_;
   std::ignore = store.refresh_nodes();
   bool is_interrupted = false;
+  bool has_signal = summary_.was_command_terminated;
   // A scheduler may repeat SIGTERM, so only a user's SIGINT abandons the data.
-  const StagingClientOptions options{.is_interrupted = [&] {
-    is_interrupted = is_interrupted || signals_.take_signal() == SIGINT;
-    return is_interrupted;
-  }};
+  const auto poll_signals = [&] {
+    const int number = is_interrupted ? 0 : signals_.take_signal();
+    has_signal |= number != 0;
+    return is_interrupted |= number == SIGINT;
+  };
+  const StagingClientOptions options{.is_interrupted = poll_signals,
+                                     .has_termination_signal = [&] { return has_signal; }};
   drain_monitor_.reset();
   summary_.stage_out = run_stage_out_as_owner(make_daemon_connector(store), drain_, plan_, options,
                                               [this] { return get_remaining_time(); });

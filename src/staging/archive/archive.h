@@ -54,12 +54,24 @@ class ArchiveFile {
   virtual ~ArchiveFile() = default;
 
   virtual Result<ArchiveAttributes> get_attributes() = 0;
+
+  /// Returns the attributes, after waiting for up to a second until every further change of the
+  /// file gives it another ctime. Data that is read afterwards is current while they stay equal.
+  virtual Result<ArchiveAttributes> get_settled_attributes() { return get_attributes(); }
+
   virtual Status set_mode(uint32_t mode) = 0;
   virtual Status set_mtime(int64_t mtime_ns) = 0;
   virtual Status set_size(uint64_t size) = 0;
 
   /// Returns the first part of `range` that is not a hole, or an empty range at `range.end`.
   virtual Result<ByteRange> find_data(ByteRange range) = 0;
+
+  /// As `find_data`, but returns nothing if the file may have holes and its file system is not
+  /// known to report them correctly.
+  virtual Result<std::optional<ByteRange>> find_certain_data(ByteRange range) {
+    ASSIGN_OR_RETURN(const ByteRange data, find_data(range));
+    return data;
+  }
 
   /// Returns the number of bytes read, which is less than requested only at the end of the file.
   virtual Result<size_t> read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
@@ -123,6 +135,11 @@ class Archive {
                                                            uint32_t mode) = 0;
 
   virtual Status set_mode(const std::string& path, uint32_t mode) = 0;
+
+  /// Returns whether `set_mode` would clear the setgid bit of `path`: it has that bit, and the user
+  /// is not in its group.
+  virtual Result<bool> would_lose_setgid(const std::string& /*path*/) { return false; }
+
   virtual Result<std::string> read_symlink(const std::string& path) = 0;
   virtual Status make_symlink(const std::string& path, const std::string& target) = 0;
   virtual Status make_link(const std::string& path, const std::string& new_path) = 0;

@@ -10,12 +10,54 @@ namespace mayfly::staging {
 namespace {
 
 constexpr uint32_t kSharedPermissions = S_IRWXG | S_IRWXO;
+constexpr uint32_t kProvisionalBits = S_IRWXU | S_ISVTX | S_ISUID;
+/// `mkdir` ignores the setuid bit. So until its first `chmod`, a provisional directory has these of
+/// `kProvisionalBits`, which are of no use for any other directory.
+constexpr uint32_t kUnmarkedBits = S_IRUSR | S_ISVTX;
 
 bool is_read_only(uint32_t mode) { return (mode & S_IRWXU) != S_IRWXU; }
 
-bool is_provisional(uint32_t archive_mode, uint32_t store_mode) {
+bool may_be_provisional(uint32_t archive_mode, uint32_t store_mode) {
   return is_read_only(store_mode) && !is_read_only(archive_mode) && (archive_mode & S_ISVTX) != 0 &&
          (archive_mode & kSharedPermissions & ~store_mode) == 0;
+}
+
+/// Returns whether the directory `path`, which has `mode`, lacks the setuid bit only because it
+/// cannot get it.
+Result<bool> is_setuid_unavailable(Archive& archive, const std::string& path, uint32_t mode) {
+  ASSIGN_OR_RETURN(const bool would_lose_setgid, archive.would_lose_setgid(path));
+  if (would_lose_setgid) return true;
+  if (const Status status = archive.set_mode(path, mode | S_ISUID); !status)
+    return is_archive_fault(status.get_code()) ? Result<bool>(status.get_error()) : true;
+  const Result<ArchiveAttributes> probed = archive.get_attributes(path);
+  RETURN_IF_ERROR(archive.set_mode(path, mode));
+  RETURN_IF_ERROR(probed);
+  return (probed->preserved.mode & S_ISUID) == 0;
+}
+
+/// Gives the directory `path` the mode `mode | kProvisionalBits`.
+Status mark_directory(Archive& archive, const std::string& path, uint32_t mode) {
+  if (archive.set_mode(path, mode | kProvisionalBits)) return {};
+  // A site may forbid the setuid bit, although it has no effect on a directory.
+  return archive.set_mode(path, mode | S_IRWXU | S_ISVTX);
+}
+
+/// Also completes the creation that an earlier attempt has begun, and then fails with EEXIST.
+Status create_provisional_directory(Archive& archive, const std::string& path,
+                                    uint32_t store_mode) {
+  const uint32_t shared_mode = store_mode & kSharedPermissions;
+  ASSIGN_OR_RETURN(const bool would_lose_setgid,
+                   archive.would_lose_setgid(std::filesystem::path(path).parent_path()));
+  if (would_lose_setgid) return archive.make_directory(path, shared_mode | S_IRWXU | S_ISVTX);
+  Status creation = archive.make_directory(path, shared_mode | kUnmarkedBits);
+  if (!creation && creation.get_code() != EEXIST) return creation;
+  ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
+  const uint32_t mode = current.preserved.mode;
+  const bool is_unmarked =
+      current.type == EntryType::kDirectory && (mode & kProvisionalBits) == kUnmarkedBits;
+  if (creation ? is_read_only(mode) : is_unmarked)
+    RETURN_IF_ERROR(mark_directory(archive, path, mode | (store_mode & S_ISGID)));
+  return creation;
 }
 
 /// Syncs the parent of `path`, given the result of creating `path`.
@@ -43,8 +85,9 @@ Status create_with_ancestors(Archive& archive, const std::filesystem::path& path
 }  // namespace
 
 Status create_directory(Archive& archive, const std::string& path, uint32_t store_mode) {
-  const uint32_t mode = store_mode | S_IRWXU | (is_read_only(store_mode) ? S_ISVTX : 0);
-  RETURN_IF_ERROR(archive.make_directory(path, mode & (ACCESSPERMS | S_ISVTX)));
+  RETURN_IF_ERROR(is_read_only(store_mode)
+                      ? create_provisional_directory(archive, path, store_mode)
+                      : archive.make_directory(path, store_mode & (ACCESSPERMS | S_ISVTX)));
   // mkdir ignores these two bits.
   const uint32_t id_bits = store_mode & (S_ISUID | S_ISGID);
   if (id_bits == 0) return {};
@@ -75,8 +118,9 @@ Result<std::optional<uint32_t>> unlock_directory(Archive& archive, const std::st
                                                  uint32_t archive_mode, uint32_t store_mode) {
   constexpr uint32_t kUnlockedBits = S_ISUID | S_ISVTX | S_IWUSR;
   if (!is_read_only(archive_mode)) {
-    const bool is_unlocked =
-        (archive_mode & kUnlockedBits) == kUnlockedBits && (store_mode & S_ISUID) == 0;
+    const bool is_unlocked = (archive_mode & kUnlockedBits) == kUnlockedBits &&
+                             (store_mode & S_ISUID) == 0 &&
+                             !may_be_provisional(archive_mode, store_mode);
     return is_unlocked ? std::optional(archive_mode & ~kUnlockedBits) : std::nullopt;
   }
   Status status = archive.set_mode(path, archive_mode | S_IRWXU | kUnlockedBits);
@@ -97,14 +141,17 @@ Status make_directory_writable(Archive& archive, const std::string& path) {
   return status.get_code() == EPERM ? Status() : status;
 }
 
-Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store) {
+Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store,
+                        bool is_own) {
   DirectoryUpdate update{.mtime_ns = store.mtime_ns};
   if (is_read_only(store.mode)) {
     ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
-    if (is_provisional(current.preserved.mode, store.mode)) {
-      constexpr uint32_t kProvisionalBits = S_IRWXU | S_ISVTX;
-      update.mode = (current.preserved.mode & ~kProvisionalBits) | (store.mode & kProvisionalBits);
+    const uint32_t mode = current.preserved.mode;
+    bool is_provisional = may_be_provisional(mode, store.mode);
+    if (is_provisional && !is_own && (mode & S_ISUID) == 0) {
+      ASSIGN_OR_RETURN(is_provisional, is_setuid_unavailable(archive, path, mode));
     }
+    if (is_provisional) update.mode = (mode & ~kProvisionalBits) | (store.mode & kProvisionalBits);
   }
   return archive.sync_directory(path, update);
 }

@@ -9,8 +9,9 @@
 /// later `chmod` adds a permission for the group or for others, which would widen the ACL's mask.
 ///
 /// A directory that is read-only in the store needs the owner's permissions until it is filled. For
-/// that time it is *provisional*: it also has the sticky bit, by which a repeated attempt tells it
-/// from a directory that existed before and must keep its mode.
+/// that time it is *provisional*: it also has the sticky and the setuid bit, by which a repeated
+/// attempt tells it from a directory that existed before and must keep its mode. The setuid bit is
+/// left out where `chmod` refuses it, or would clear the setgid bit.
 namespace mayfly::staging {
 
 /// Creates the directory `path` for one that has `store_mode`. It is writable for its owner, and
@@ -37,8 +38,9 @@ Status make_directory_writable(Archive& archive, const std::string& path);
 
 /// Ends the provisional state of the directory `path` if it has it, sets its mtime, and makes both
 /// and its entries durable. Any other directory keeps its mode. Does not fail because the directory
-/// is another user's.
-Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store);
+/// is another user's. With `is_own`, `create_directory` is known to have made it.
+Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store,
+                        bool is_own = false);
 
 /// Returns the argument of `Archive::create_file` for a copy of a file that has `store_mode`.
 uint32_t get_initial_file_mode(uint32_t store_mode);

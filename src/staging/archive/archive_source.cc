@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "staging/archive/range_reader.h"
+#include "staging/stage_in/input_symlinks.h"
 
 namespace mayfly::staging {
 namespace {
@@ -13,6 +14,7 @@ struct SourceFilter {
   uint64_t prefix_length = 0;  ///< Of the archive directory and its slash, which rules do not see.
   PathFilter rules;
   std::optional<ArchiveMount> mount;
+  std::optional<InputLayout> layout;
 
   bool is_excluded(std::string_view path, EntryType type) const {
     path.remove_prefix(std::min(prefix_length, path.size()));
@@ -57,6 +59,13 @@ Result<SourceEntry> read_archive_entry(const StagingEnvironment& environment,
   if (attributes.type == EntryType::kSymlink) {
     entry.type = FileType::kSymlink;
     ASSIGN_OR_RETURN(entry.symlink_target, archive.read_symlink(path));
+    if (decoded_filter.layout) {
+      ASSIGN_OR_RETURN(
+          entry.symlink_target,
+          get_store_symlink_target(archive, *decoded_filter.layout, decoded_filter.rules,
+                                   path.substr(std::min(decoded_filter.prefix_length, path.size())),
+                                   entry.symlink_target));
+    }
     entry.file.size = entry.symlink_target.size();
   }
   return entry;
@@ -82,13 +91,14 @@ class VersionReader {
   /// Returns the end of the hole that follows the range, once the range has been read.
   uint64_t get_hole_end() const { return hole_end_; }
 
-  /// Returns the next data, or nothing if only a hole remained. The first call opens the file, the
+  /// Returns the next data, or nothing for a hole. The first call opens the file, the
   /// last one closes it, and both check its version after reading.
   Result<BlockList> read_piece() {
     const bool is_first = !file_;
     if (is_first) {
       ASSIGN_OR_RETURN(file_, archive_.open_file(version_.path, OpenMode::kRead));
-      reader_.emplace(*file_, unread_, buffer_, checksum_);
+      RETURN_IF_ERROR(file_->get_settled_attributes());
+      reader_.emplace(*file_, unread_, buffer_, checksum_, HoleTrust::kCertainHoles);
     }
     const Result<ByteRange> result = read_and_find_hole();
     const bool is_last = unread_.get_length() == 0;
@@ -103,8 +113,8 @@ class VersionReader {
     ASSIGN_OR_RETURN(const ByteRange piece, reader_->read_piece());
     unread_.begin = piece.end;
     if (piece.get_length() == 0) {
-      ASSIGN_OR_RETURN(const ByteRange data, file_->find_data({unread_.end, version_.size}));
-      hole_end_ = data.begin;
+      ASSIGN_OR_RETURN(const auto data, file_->find_certain_data({unread_.end, version_.size}));
+      if (data) hole_end_ = data->begin;
     }
     return piece;
   }
@@ -244,7 +254,7 @@ std::string encode_source_filter(const Transfer& transfer) {
   std::optional<ArchiveMount> mount = transfer.mount;
   if (mount) mount->inner_mount_points.clear();
   return encode(SourceFilter{directory.size() + (directory.ends_with('/') ? 0 : 1), transfer.filter,
-                             mount})
+                             mount, transfer.input_layout})
       .bytes;
 }
 

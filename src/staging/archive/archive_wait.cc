@@ -22,6 +22,11 @@ int64_t to_seconds(Duration duration) {
   return std::chrono::ceil<std::chrono::seconds>(duration).count();
 }
 
+std::string describe_time_left(Duration time_left) {
+  if (time_left == Duration::max()) return "until SIGINT or `mayfly down`";
+  return fmt::format("for up to {} s", to_seconds(time_left));
+}
+
 }  // namespace
 
 Duration get_next_retry_delay(Duration previous_delay) {
@@ -49,11 +54,30 @@ Duration ArchiveWait::get_min_stall_timeout() {
   return is_urgent ? kUrgentStallTimeout : kMinStallTimeout;
 }
 
+bool ArchiveWait::abandon_fallback() {
+  if (!may_wait_until_job_end() || is_job_end_near() || is_abandoned()) return false;
+  has_fallback_failed_ = true;
+  is_archive_hung_ = false;
+  reset_backoff();
+  return true;
+}
+
+bool ArchiveWait::may_wait_until_job_end() {
+  if (!policy_.waits_until_job_end || has_copying_ended_) return false;
+  // Without a known end, a termination signal is the only limit that a script can set.
+  return driver_.get_remaining_time() || !driver_.has_termination_signal();
+}
+
 /// The fallback gets at least as much time as all waits for the archive together.
 Duration ArchiveWait::get_time_left(Duration start_time, bool has_fallback) {
   const Duration waited = get_running_time() - start_time;
-  const Duration time_left = Duration(policy_.archive_timeout_ns) - waited;
   const std::optional<Duration> remaining = driver_.get_remaining_time();
+  has_fallback = has_fallback && !has_fallback_failed_;
+  // A wait that another way of saving the files follows must leave it time.
+  const bool ignores_timeout =
+      may_wait_until_job_end() && !has_fallback_directory() && (remaining || !has_fallback);
+  const Duration time_left =
+      ignores_timeout ? Duration::max() : Duration(policy_.archive_timeout_ns) - waited;
   if (!remaining) return time_left;
   const Duration usable = *remaining - kReportDuration;
   if (!has_fallback) return std::min(time_left, usable);
@@ -89,8 +113,8 @@ Task<bool> ArchiveWait::wait_before_retry(std::string fault, bool has_fallback) 
     co_return false;
   }
   retry_delay_ = get_next_retry_delay(retry_delay_);
-  driver_.show_message(fmt::format("stage-out: {}; keeping the store, and retrying for up to {} s",
-                                   fault, to_seconds(time_left)));
+  driver_.show_message(fmt::format("stage-out: {}; keeping the store, and retrying {}", fault,
+                                   describe_time_left(time_left)));
   const Duration retry_time = get_running_time() + retry_delay_;
   while (get_running_time() < retry_time && get_time_left(start_time, has_fallback) > 0s) {
     if (is_abandoned()) co_return false;
@@ -123,9 +147,8 @@ bool ArchiveWait::check_stall() {
   if (time_left <= 0s) return true;
   if (stall >= next_stall_message_.value_or(is_job_end_near() ? 0s : kFirstStallMessage)) {
     next_stall_message_ = stall + 2 * kFirstStallMessage;
-    driver_.show_message(
-        fmt::format("stage-out: no progress in {:?} for {} s; waiting for up to {} s",
-                    operation_path_, stall / 1s, to_seconds(time_left)));
+    driver_.show_message(fmt::format("stage-out: no progress in {:?} for {} s; waiting {}",
+                                     operation_path_, stall / 1s, describe_time_left(time_left)));
   }
   return false;
 }

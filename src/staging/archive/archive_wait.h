@@ -15,6 +15,13 @@ class ArchiveWait {
   ArchiveWait(const StageOutPolicy& policy, StageOutDriver& driver)
       : policy_(policy), driver_(driver), last_time_(driver.get_time()) {}
 
+  /// Makes the policy's timeout apply to all later waits, because they can save no result.
+  void end_copying() { has_copying_ended_ = true; }
+
+  /// Returns whether the stage-out should return to the archive, because the fallback has failed
+  /// too and the job has time left. Later waits are then those of a job without a fallback.
+  bool abandon_fallback();
+
   /// Returns a clock that stands still while the job is suspended. Call it every few seconds.
   Duration get_running_time();
 
@@ -53,13 +60,18 @@ class ArchiveWait {
   void use_full_timeout() { uses_full_timeout_ = true; }
 
  private:
-  bool has_fallback_directory() const { return !policy_.fallback_directory.empty(); }
+  bool has_fallback_directory() const {
+    return !policy_.fallback_directory.empty() && !has_fallback_failed_;
+  }
   bool is_job_end_near();
   Duration get_min_stall_timeout();
+  bool may_wait_until_job_end();
   Duration get_time_left(Duration start_time, bool has_fallback);
 
   const StageOutPolicy& policy_;
   StageOutDriver& driver_;
+  bool has_copying_ended_ = false;
+  bool has_fallback_failed_ = false;
   TimePoint last_time_;
   Duration running_time_{};
   bool is_abandoned_ = false;

@@ -2,17 +2,22 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <climits>
+#include <thread>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "staging/archive/change_time.h"
 #include "staging/archive/path_revalidator.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/transfer/transfer.h"
@@ -23,6 +28,10 @@ namespace {
 constexpr uint64_t kStatBlockSize = 512;
 /// For how long a call that succeeds may have used a name that another node has since changed.
 constexpr Duration kMaxNameAge = 500ms;
+/// The file systems whose SEEK_DATA is trusted. Releases of GPFS and OpenZFS have reported holes
+/// where there was data, and a network or stacked file system passes such an answer on.
+constexpr std::array<int64_t, 4> kTypesWithCertainHoles = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,
+                                                           BTRFS_SUPER_MAGIC, TMPFS_MAGIC};
 
 Status check_call(int64_t result, std::string_view operation) {
   if (result >= 0) return {};
@@ -49,13 +58,25 @@ EntryType get_entry_type(mode_t mode) {
   return S_ISLNK(mode) ? EntryType::kSymlink : EntryType::kOther;
 }
 
+/// Returns the result of `ArchiveClocks::observe_ctime`.
+Duration observe_ctime(const struct statx& status) {
+  static staging::ArchiveClocks& clocks = *new staging::ArchiveClocks;  // Threads outlive `exit`.
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  return clocks.observe_ctime(makedev(status.stx_dev_major, status.stx_dev_minor),
+                              to_nanoseconds(status.stx_ctime),
+                              {std::chrono::steady_clock::now(), wall_time.count()});
+}
+
 /// Returns the server's attributes of `name` in `descriptor`, or of `descriptor` if `name` is
 /// empty.
-Result<ArchiveAttributes> fetch_attributes(int descriptor, const char* name) {
+Result<ArchiveAttributes> fetch_attributes(int descriptor, const char* name,
+                                           bool waits_until_settled = false) {
   const int flags =
       AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW | (descriptor >= 0 ? AT_EMPTY_PATH : 0);
   struct statx status{};
   RETURN_IF_ERROR(check_call(::statx(descriptor, name, flags, STATX_BASIC_STATS, &status), "stat"));
+  const Duration settling_time = observe_ctime(status);
+  if (waits_until_settled) std::this_thread::sleep_for(settling_time);
   return ArchiveAttributes{
       .type = get_entry_type(status.stx_mode),
       .preserved = {status.stx_mode & uint32_t{ALLPERMS}, to_nanoseconds(status.stx_mtime)},
@@ -125,6 +146,10 @@ class PosixFile final : public ArchiveFile {
 
   Result<ArchiveAttributes> get_attributes() override { return fetch_attributes(file_.get(), ""); }
 
+  Result<ArchiveAttributes> get_settled_attributes() override {
+    return fetch_attributes(file_.get(), "", true);
+  }
+
   Status set_mode(uint32_t mode) override { return change_mode(file_.get(), mode); }
   Status set_mtime(int64_t mtime_ns) override { return change_mtime(file_.get(), mtime_ns); }
 
@@ -133,16 +158,21 @@ class PosixFile final : public ArchiveFile {
   }
 
   Result<ByteRange> find_data(ByteRange range) override {
-    // SEEK_HOLE may scan to the end of a dense file, and it would do so for every chunk.
-    struct stat status{};
-    RETURN_IF_ERROR(check_call(::fstat(file_.get(), &status), "stat"));
-    if (status.st_blocks * kStatBlockSize >= static_cast<uint64_t>(status.st_size)) return range;
-    const off_t begin = ::lseek(file_.get(), static_cast<off_t>(range.begin), SEEK_DATA);
-    if (begin < 0 && errno == ENXIO) return ByteRange{range.end, range.end};
-    RETURN_IF_ERROR(check_call(begin, "lseek"));
-    const off_t end = ::lseek(file_.get(), begin, SEEK_HOLE);
-    RETURN_IF_ERROR(check_call(end, "lseek"));
-    return ByteRange{std::min<uint64_t>(begin, range.end), std::min<uint64_t>(end, range.end)};
+    ASSIGN_OR_RETURN(const bool has_holes, may_have_holes());
+    return has_holes ? seek_data(range) : range;
+  }
+
+  Result<std::optional<ByteRange>> find_certain_data(ByteRange range) override {
+    ASSIGN_OR_RETURN(const bool has_holes, may_have_holes());
+    if (!has_holes) return range;
+    if (!has_certain_holes_) {
+      struct statfs status{};
+      RETURN_IF_ERROR(check_call(::fstatfs(file_.get(), &status), "statfs"));
+      has_certain_holes_ = std::ranges::count(kTypesWithCertainHoles, status.f_type) != 0;
+    }
+    if (!*has_certain_holes_) return std::nullopt;
+    ASSIGN_OR_RETURN(const ByteRange data, seek_data(range));
+    return data;
   }
 
   Result<size_t> read_bytes(uint64_t offset, std::span<std::byte> output) override {
@@ -191,7 +221,24 @@ class PosixFile final : public ArchiveFile {
   }
 
  private:
+  /// SEEK_HOLE may scan to the end of a dense file, and it would do so for every chunk.
+  Result<bool> may_have_holes() const {
+    struct stat status{};
+    RETURN_IF_ERROR(check_call(::fstat(file_.get(), &status), "stat"));
+    return status.st_blocks * kStatBlockSize < static_cast<uint64_t>(status.st_size);
+  }
+
+  Result<ByteRange> seek_data(ByteRange range) const {
+    const off_t begin = ::lseek(file_.get(), static_cast<off_t>(range.begin), SEEK_DATA);
+    if (begin < 0 && errno == ENXIO) return ByteRange{range.end, range.end};
+    RETURN_IF_ERROR(check_call(begin, "lseek"));
+    const off_t end = ::lseek(file_.get(), begin, SEEK_HOLE);
+    RETURN_IF_ERROR(check_call(end, "lseek"));
+    return ByteRange{std::min<uint64_t>(begin, range.end), std::min<uint64_t>(end, range.end)};
+  }
+
   FileDescriptor file_;
+  std::optional<bool> has_certain_holes_;
   bool is_direct_ = false;
 };
 
@@ -271,6 +318,13 @@ class PosixArchive final : public Archive {
 
   Status set_mode(const std::string& path, uint32_t mode) override {
     return call_on_paths("chmod", [&] { return ::chmod(path.c_str(), mode); }, path);
+  }
+
+  Result<bool> would_lose_setgid(const std::string& path) override {
+    struct stat status{};
+    RETURN_IF_ERROR(call_on_paths("stat", [&] { return ::stat(path.c_str(), &status); }, path));
+    return (status.st_mode & S_ISGID) != 0 && status.st_gid != ::getegid() &&
+           ::group_member(status.st_gid) == 0;
   }
 
   Result<std::string> read_symlink(const std::string& path) override {

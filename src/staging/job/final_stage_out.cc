@@ -85,7 +85,11 @@ class FinalStageOut {
       co_await confirm_publication(state);
     }
     Status copy_status = co_await save_conflicting_files();
-    if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
+    if (has_fallback() && sum_counts().failure_count != 0) {
+      const bool has_fallback_fault = !co_await copy_to_fallback();
+      if (has_fallback_fault && wait_.abandon_fallback()) co_await copy_to_archive();
+    }
+    wait_.end_copying();
     if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
     co_await driver_.run_callback([this] { show_warnings_and_failures(); });
     if (is_bug_planted("journals_removed_before_report")) co_await remove_precopies(states_[0]);
@@ -322,7 +326,9 @@ class FinalStageOut {
     co_return fallback_status_;
   }
 
-  Task<> copy_to_fallback() {
+  /// Returns false if the fallback directory has a fault.
+  Task<bool> copy_to_fallback() {
+    bool is_healthy = true;
     for (TransferState& state : states_) {
       for (const PassKind kind : {PassKind::kFallback, PassKind::kPartial}) {
         const bool is_partial = kind == PassKind::kPartial;
@@ -332,15 +338,17 @@ class FinalStageOut {
                                                          : is_closed_file;
         const PathSelection selection = co_await select_paths(state, predicate);
         if (selection.is_empty() || !can_run_jobs()) continue;
-        if (!co_await create_fallback_directory()) co_return;
+        if (!co_await create_fallback_directory()) co_return false;
         const RecordCounts counts = co_await run_pass(
             state, kind, make_fallback_transfer(state.transfer, is_partial ? "partial" : "files"),
             selection);
         if (counts.archive_fault_count == 0) continue;
+        is_healthy = false;
         driver_.show_message(
             fmt::format("stage-out: the fallback directory failed too ({})", counts.archive_fault));
       }
     }
+    co_return is_healthy;
   }
 
   /// Runs the jobs that copy `selection` with `transfer`, and merges their records into `state`.

@@ -26,6 +26,9 @@ class StageOutDriver : public BlockingRunner {
   /// Returns whether the user has abandoned the stage-out.
   virtual bool is_interrupted() = 0;
 
+  /// Returns whether `mayfly run` runs the stage-out, and has received a termination signal.
+  virtual bool has_termination_signal() { return false; }
+
   /// Returns false once another process has to run the plan instead.
   virtual bool is_responsible() = 0;
 
@@ -51,7 +54,7 @@ struct StageOutOutcome {
 ///
 /// The store may hold the only copy of each file. So archive faults are retried until the plan's
 /// timeout or the job's end, what the archive still lacks then goes to the fallback directory, and
-/// files that were not closed go to a partial directory. No wait is unbounded, even if calls to the
+/// files that were not closed go to a partial directory. Every wait can end, even if calls to the
 /// archive never return. What the last commit of a checkpoint lacks goes to a partial directory
 /// too.
 Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& driver);

@@ -19,6 +19,7 @@ class BlockingDriver final : public staging::StageOutDriver {
   TimePoint get_time() override { return options_.runtime.get_time(); }
   std::optional<Duration> get_remaining_time() override { return get_remaining_time_(); }
   bool is_interrupted() override { return options_.is_interrupted(); }
+  bool has_termination_signal() override { return options_.has_termination_signal(); }
   bool can_fork() const override { return true; }
   bool is_responsible() override { return true; }
 

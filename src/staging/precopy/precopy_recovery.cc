@@ -10,6 +10,7 @@
 #include "staging/archive/archive_directories.h"
 #include "staging/archive/archive_mount.h"
 #include "staging/archive/case_collisions.h"
+#include "staging/archive/change_time.h"
 #include "staging/archive/equivalent_names.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/checkpoint_names.h"
@@ -171,9 +172,9 @@ class PrecopyRecovery {
     for (const auto& [path, location] : locations_ | std::views::reverse) {
       if (!location.provisional_mode || !location.status || location.current_path.empty()) continue;
       ASSIGN_OR_RETURN(const auto attributes, archive_.get_attributes(location.final_path));
-      RETURN_IF_ERROR(
-          finish_directory(archive_, location.final_path,
-                           {*location.provisional_mode, attributes.preserved.mtime_ns}));
+      RETURN_IF_ERROR(finish_directory(archive_, location.final_path,
+                                       {*location.provisional_mode, attributes.preserved.mtime_ns},
+                                       location.is_new));
     }
     return {};
   }
@@ -448,7 +449,8 @@ class PrecopyRecovery {
                             const PrecopyRecord& record) const {
     const ArchiveAttributes& expected = record.attributes;
     if (attributes.type != expected.type || attributes.size != expected.size) return false;
-    if (attributes.ctime_ns == expected.ctime_ns && is_hidden_name(get_last_component(path))) {
+    if (attributes.ctime_ns == expected.ctime_ns && is_ctime_exact(expected.ctime_ns) &&
+        is_hidden_name(get_last_component(path))) {
       return true;
     }
     ASSIGN_OR_RETURN(const uint64_t checksum, read_checksum(archive_, path, attributes));
@@ -483,9 +485,9 @@ class PrecopyRecovery {
         publishing_ && existing.type != EntryType::kDirectory &&
         (is_later_file(record, existing) || existing.ctime_ns >= publishing_->ctime_ns);
     // The ctimes decide only if the precopy's record does not say what had the name.
-    return may_be_own ||
-           (options_.replace_policy == ReplacePolicy::kOlder &&
-            (is_later_file(record, existing) || existing.ctime_ns > record.attributes.ctime_ns));
+    return may_be_own || (options_.replace_policy == ReplacePolicy::kOlder &&
+                          (is_later_file(record, existing) ||
+                           !is_ctime_not_after(existing.ctime_ns, record.attributes.ctime_ns)));
   }
 
   /// Returns where the entry for `path` is kept if another one has taken that path.

@@ -1,6 +1,7 @@
 #include "staging/precopy/publication_journal.h"
 
 #include "staging/archive/archive_files.h"
+#include "staging/archive/change_time.h"
 #include "staging/archive/path_aliases.h"
 #include "staging/report/json_fields.h"
 #include "staging/transfer/path_set.h"
@@ -52,7 +53,7 @@ Result<bool> is_current(Archive& archive, const std::string& path, const Publica
   if (file->type != record.type || file->size != record.size ||
       file->preserved.mtime_ns != publication.mtime_ns)
     return false;
-  if (file->ctime_ns == publication.ctime_ns) return true;
+  if (file->ctime_ns == publication.ctime_ns && is_ctime_exact(file->ctime_ns)) return true;
   const Result<uint64_t> checksum = read_checksum(archive, path, *file);
   if (checksum.get_code() == EACCES) return true;  // `verify` names the file.
   RETURN_IF_ERROR(checksum);

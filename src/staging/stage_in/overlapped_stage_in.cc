@@ -6,6 +6,7 @@
 
 #include "staging/archive/archive_source.h"
 #include "staging/archive/path_aliases.h"
+#include "staging/stage_in/input_symlinks.h"
 #include "staging/transfer/paths.h"
 #include "staging/transfer/session_messages.h"
 
@@ -94,7 +95,9 @@ OverlappedStageIn::OverlappedStageIn(DaemonConnector connector, std::vector<Tran
     : channel_(std::move(connector)),
       transfers_(std::move(transfers)),
       options_(std::move(options)),
-      start_time_(options_.runtime.get_time()) {}
+      start_time_(options_.runtime.get_time()) {
+  staging::assign_input_layouts(transfers_);
+}
 
 template <typename Request>
 Result<typename Request::Reply> OverlappedStageIn::call_daemon(const Request& request) {

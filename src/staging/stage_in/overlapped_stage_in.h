@@ -49,7 +49,7 @@ class OverlappedStageIn {
   ReportLine make_report_line(const ImportFailure& failure) const;
 
   staging::RotatingChannel channel_;
-  const std::vector<Transfer> transfers_;
+  std::vector<Transfer> transfers_;
   const StagingClientOptions options_;
   const TimePoint start_time_;
 };

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "staging/stage_in/input_symlinks.h"
+
 namespace mayfly::staging {
 namespace {
 
@@ -20,7 +22,9 @@ Result<DataMap> map_data(ArchiveFile& file, ByteRange range, uint64_t chunk_size
   constexpr size_t kMaxRangeCount = 256;
   DataMap map{.end = range.begin};
   while (map.end < range.end && map.ranges.size() < kMaxRangeCount) {
-    ASSIGN_OR_RETURN(const ByteRange data, file.find_data({map.end, range.end}));
+    const ByteRange remainder{map.end, range.end};
+    ASSIGN_OR_RETURN(const auto certain_data, file.find_certain_data(remainder));
+    const ByteRange data = certain_data.value_or(remainder);
     // The node that copies a chunk finds the holes within it.
     map.end = std::min(divide_rounding_up(data.end, chunk_size) * chunk_size, range.end);
     if (data.get_length() > 0) map.ranges.push_back({data.begin, map.end});
@@ -123,7 +127,8 @@ class StageInCopier final : public Copier {
                           co_await get_archive_attributes(attempt_, location.archive_path));
       co_return FileRecord{.type = source.type, .size = source.size};
     }
-    if (entry.type == EntryType::kSymlink) co_return co_await copy_symlink(location);
+    if (entry.type == EntryType::kSymlink)
+      co_return co_await copy_symlink(location, join_path(batch.directory_path, entry.name));
     co_return co_await use_archive_file(
         attempt_, location.archive_path, OpenMode::kRead,
         [&](LazyArchiveFile& source) { return copy_regular_file(location, source); });
@@ -156,17 +161,25 @@ class StageInCopier final : public Copier {
     return Error{ENOTSUP, "not a regular file, a directory or a symlink"};
   }
 
-  Task<Result<FileRecord>> copy_symlink(const Location& location) {
+  Task<Result<FileRecord>> copy_symlink(const Location& location, std::string path) {
+    const Transfer& transfer = attempt_.get_job().transfer;
     std::string target;
+    std::string store_target;
     CO_ASSIGN_OR_RETURN(
         const ArchiveAttributes source,
         co_await attempt_.call_archive([&](Archive& archive) -> Result<ArchiveAttributes> {
           ASSIGN_OR_RETURN(target, archive.read_symlink(location.archive_path));
+          store_target = target;
+          if (transfer.input_layout) {
+            ASSIGN_OR_RETURN(store_target, get_store_symlink_target(archive, *transfer.input_layout,
+                                                                    transfer.filter, path, target));
+          }
           return archive.get_attributes(location.archive_path);
         }));
     CO_ASSIGN_OR_RETURN(const EntryCondition condition, co_await observe_entry(location));
     CO_RETURN_IF_ERROR(co_await change_name(
-        "symlink", replace_with_symlink(location, condition, target, source.preserved.mtime_ns)));
+        "symlink",
+        replace_with_symlink(location, condition, store_target, source.preserved.mtime_ns)));
     co_return make_symlink_record(target);
   }
 
@@ -205,8 +218,9 @@ class StageInCopier final : public Copier {
   }
 
   Task<Result<FileRecord>> copy_regular_file(const Location& location, LazyArchiveFile& source) {
-    CO_ASSIGN_OR_RETURN(const ArchiveAttributes attributes,
-                        co_await source.run_function(std::mem_fn(&ArchiveFile::get_attributes)));
+    CO_ASSIGN_OR_RETURN(
+        const ArchiveAttributes attributes,
+        co_await source.run_function(std::mem_fn(&ArchiveFile::get_settled_attributes)));
     CO_RETURN_IF_ERROR(check_regular_file(attributes.type));
     context_.publisher.add_progress(attempt_,
                                     {.opened_file_count = 1, .opened_bytes = attributes.size});
@@ -274,7 +288,8 @@ class StageInCopier final : public Copier {
     if (memory.buffer.get_bytes().size() < attributes.size) co_return std::nullopt;
     FileChecksum checksum{attributes.size};
     const auto read_file = [&](ArchiveFile& file) -> Result<bool> {
-      RangeReader reader(file, {0, attributes.size}, memory.buffer, checksum);
+      RangeReader reader(file, {0, attributes.size}, memory.buffer, checksum,
+                         HoleTrust::kCertainHoles);
       if (!reader.is_finished()) {
         ASSIGN_OR_RETURN(const ByteRange piece, reader.read_piece());
         if (piece.get_length() < attributes.size) return false;
@@ -318,7 +333,7 @@ class StageInCopier final : public Copier {
     for (const ByteRange chunk : work.chunks) {
       std::optional<RangeReader> reader;
       const auto read_piece = [&](ArchiveFile& file) {
-        if (!reader) reader.emplace(file, chunk, memory.buffer, checksum);
+        if (!reader) reader.emplace(file, chunk, memory.buffer, checksum, HoleTrust::kCertainHoles);
         return reader->read_piece();
       };
       for (uint64_t offset = chunk.begin; offset < chunk.end;) {

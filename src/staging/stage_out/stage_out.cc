@@ -2,19 +2,27 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive/archive_writer.h"
+#include "staging/archive/change_time.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/input_comparison.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/replaced_results.h"
 #include "staging/stage_out/stage_out_directory.h"
+#include "staging/transfer/archive_checksum.h"
 
 namespace mayfly::staging {
 namespace {
 
-bool is_intact(Archive& archive, const std::string& path, const VerifiedCopy& copy) {
-  const Result<ArchiveAttributes> attributes = archive.get_attributes(path);
-  if (!attributes || is_bug_planted("staging_ignores_archive_changes")) return attributes.is_ok();
-  return *attributes == copy.attributes && attributes->inode == copy.attributes.inode;
+Task<bool> is_intact(WorkerContext& context, const Attempt& attempt, const std::string& path,
+                     const VerifiedCopy& copy) {
+  const Result<ArchiveAttributes> attributes =
+      co_await attempt.call_archive([&](Archive& archive) { return archive.get_attributes(path); });
+  if (!attributes || is_bug_planted("staging_ignores_archive_changes"))
+    co_return attributes.is_ok();
+  if (*attributes != copy.attributes || attributes->inode != copy.attributes.inode) co_return false;
+  if (is_ctime_exact(attributes->ctime_ns)) co_return true;
+  const auto checksum = co_await get_archive_checksum(context, attempt, path, *attributes);
+  co_return checksum.is_ok() && *checksum == copy.checksum;
 }
 
 void add_interruption_warning(const Attributes& source, FileRecord& record) {
@@ -94,8 +102,7 @@ class StageOutCopier final : public Copier {
     const std::string directory = attempt_.get_archive_path(batch.directory_path);
     const std::string path = join_path(directory, entry.name);
     const auto published = context_.published_copies.find_copy(source, path, job_.transfer);
-    if (published && co_await attempt_.call_archive(
-                         [&](Archive& archive) { return is_intact(archive, path, *published); })) {
+    if (published && co_await is_intact(context_, attempt_, path, *published)) {
       co_return published->make_record(CopyMethod::kSkipped);
     }
     if (job_.mode == JobMode::kDryRun)
@@ -176,7 +183,8 @@ class StageOutCopier final : public Copier {
         const std::string path = join_path(get_parent_path(temporary_path),
                                            make_hidden_name(control_directory, precopy.id));
         ASSIGN_OR_RETURN(const std::optional<VerifiedCopy> copy, precopy.load_copy(archive, path));
-        if (copy && archive.rename_file(path, temporary_path)) return AdoptedPrecopy{path, *copy};
+        if (!copy || can_hide_write(copy->attributes)) continue;
+        if (archive.rename_file(path, temporary_path)) return AdoptedPrecopy{path, *copy};
       }
       return std::nullopt;
     };

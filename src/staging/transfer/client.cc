@@ -7,6 +7,7 @@
 
 #include "staging/job/job_client.h"
 #include "staging/report/job_report.h"
+#include "staging/stage_in/input_symlinks.h"
 #include "staging/transfer/path_selection.h"
 #include "staging/transfer/paths.h"
 #include "staging/transfer/transfer_display.h"
@@ -154,6 +155,7 @@ ClientRuntime make_system_client_runtime() {
 Status run_transfers(const DaemonConnector& connector, std::vector<Transfer> transfers,
                      const StagingClientOptions& options) {
   RETURN_IF_ERROR(normalize_transfers(transfers));
+  staging::assign_input_layouts(transfers);
   ASSIGN_OR_RETURN(const PathSelection selection, select_paths(transfers, options));
   // The store may be about to end, so the files are copied even if the report cannot be written.
   if (const Status status = check_report_paths(options.report_paths); !status) {

@@ -34,6 +34,8 @@ struct StagingClientOptions {
   std::FILE* output = stderr;  ///< Receives progress, the failed files and a summary.
   /// Is polled about once a second. Returning true cancels the job, which fails with ECANCELED.
   std::function<bool()> is_interrupted = [] { return false; };
+  /// See `StageOutDriver`. Only the final stage-out calls it.
+  std::function<bool()> has_termination_signal = [] { return false; };
   /// Is called before the jobs of each normalized transfer. An error fails all of its paths.
   std::function<Status(Transfer&)> prepare_transfer = [](Transfer&) { return Status(); };
   ClientRuntime runtime = make_system_client_runtime();

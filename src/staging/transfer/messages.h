@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages of a job between daemons. docs/staging.md describes the protocol.
+// The messages of a job between daemons. docs/staging-protocol.md describes them.
 
 #include <optional>
 #include <string_view>

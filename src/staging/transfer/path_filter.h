@@ -30,6 +30,10 @@ struct PathFilter {
   /// `is_include`, and "!" removes all earlier rules. Fails if the rules exceed 64 KiB.
   Status add_rule(bool is_include, std::string_view text);
 
+  bool is_empty() const {
+    return rules.empty() && excluded_paths.empty() && excluded_subtrees.empty();
+  }
+
   /// Returns a text that identifies `rules`.
   std::string compute_digest() const;
 

@@ -114,10 +114,11 @@ void ProgressRenderer::show_message(std::string_view message) {
   write_text(fmt::format("{}: {}\n", label_, message));
 }
 
-void ProgressRenderer::show_summary(uint64_t file_count, uint64_t byte_count, TimePoint now) {
+void ProgressRenderer::show_summary(uint64_t file_count, uint64_t byte_count, TimePoint now,
+                                    std::string_view remark) {
   const double seconds = to_seconds(now - start_time_);
   const auto bytes = static_cast<double>(byte_count);
-  show_message(fmt::format("{}, {} in {:.1f} s, {}/s", format_count(file_count, "file"),
+  show_message(fmt::format("{}{}, {} in {:.1f} s, {}/s", format_count(file_count, "file"), remark,
                            format_bytes(bytes), seconds, format_bytes(bytes / seconds)));
 }
 

@@ -46,7 +46,9 @@ class ProgressRenderer {
   void show_progress(const Progress& progress, TimePoint now);
 
   void show_message(std::string_view message);
-  void show_summary(uint64_t file_count, uint64_t byte_count, TimePoint now);
+  /// `remark` follows the count of files.
+  void show_summary(uint64_t file_count, uint64_t byte_count, TimePoint now,
+                    std::string_view remark = {});
 
  private:
   void erase_progress();

@@ -20,6 +20,18 @@ struct StagedInput {
   bool is_of_earlier_attempt = false;  ///< The job itself does not have this input.
 };
 
+struct StagedTree {
+  std::string archive_directory;
+  std::string store_path;
+};
+
+/// What a stage-in needs to know to keep its symlinks valid. See staging/stage_in/input_symlinks.h.
+struct InputLayout {
+  StagedTree tree;
+  std::vector<StagedTree> complete_trees;  ///< The command's stage-ins that have no filter rules.
+  bool has_shared_destination = false;  ///< Another stage-in may supply what the filter excludes.
+};
+
 /// Makes a stage-out record the files that it publishes in `directory`, which is or lies within the
 /// archive directory of a job's stage-out. See staging/precopy/publication_journal.h.
 struct PublicationScope {
@@ -68,6 +80,7 @@ struct Transfer {
   uint64_t input_digest = 0;             ///< Of a checkpoint. See `compute_input_digest`.
   bool is_last_commit_outdated = false;  ///< A checkpoint's final state has not been committed.
   std::vector<PublicationScope> publication_scopes;
+  std::optional<InputLayout> input_layout;  ///< Without it, symlinks are staged in verbatim.
 
   /// Returns whether `--allow-unclosed` matches the file `path`, which is relative to `store_path`.
   bool allows_unclosed(std::string_view path) const { return allowed_unclosed.excludes_file(path); }
@@ -85,12 +98,14 @@ inline constexpr std::string_view kPartialDirectoryName = ".mayfly-partial";
 
 /// What the final stage-out does with files that cannot get their final names.
 struct StageOutPolicy {
-  /// How long the archive may fail, or make no progress.
+  /// How long the archive may fail, or make no progress. See also `waits_until_job_end`.
   int64_t archive_timeout_ns = Duration(15min).count();
   std::string fallback_directory;  ///< Absolute, or empty.
   std::optional<ArchiveMount> fallback_mount;
   std::optional<ArchiveMount> report_mount;  ///< Set if the report lies on the mount of a transfer.
   std::string job_label = "job";             ///< Names the job's partial and fallback directories.
+  /// The timeout was not chosen by the user, and so must not discard the only copy of a result.
+  bool waits_until_job_end = false;
 };
 
 /// How COMMAND has ended, if it has not succeeded.

@@ -47,7 +47,7 @@ def test_precopies_are_published_and_leave_nothing(nfs, store):
 
     errors = finish_job(store, job).stderr
 
-    assert f"published {len(results)} files, copied in the background" in errors
+    assert f"({len(results)} copied in the background" in errors
     assert read_contents(nfs.server / "published/results") == results
     assert not list((nfs.server / "published").rglob(".*"))
 

@@ -106,7 +106,6 @@ def test_stage_out_runs_although_the_end_time_has_passed(store, tmp_path):
 
 @pytest.mark.parametrize("options, expected_seconds", [("", 600), ("--time-left 5min", 300)])
 def test_end_time_limits_the_wait_for_a_full_archive(start_slurm, options, expected_seconds):
-    """The default --archive-timeout is 15 minutes."""
     slurm = start_slurm(2)
     archive = slurm.shared_directory / "archive"
     archive.mkdir()

@@ -154,6 +154,33 @@ def test_full_archive_costs_time(store, tmp_path, archive, staging_mode):
     assert summary["traffic"]["staged_out_bytes"] == sum(RESULT_SIZES.values())
 
 
+@pytest.mark.parametrize("options, limit", [
+    ([], "until SIGINT"),
+    (["--time-left", "10h"], r"for up to 35\d{3} s"),
+    (["--time-left", "10h", "--archive-timeout", "1h"], r"for up to 3[56]\d{2} s"),
+])
+def test_wait_lasts_until_the_job_ends(store, tmp_path, archive, options, limit):
+    job = Job(store, tmp_path, archive, "--staging", "blocking", *options)
+    write_files(job.directory, {"large": 20 * MIB})
+    job.end_command()
+    job.wait_for_message("keeping the store")
+    assert re.search(f"retrying {limit}", job.log.read_text())
+    if not options:
+        job.process.send_signal(signal.SIGTERM)
+        wait_until(lambda: re.search(r"retrying for up to [89]\d\d s", job.log.read_text()), 60)
+    job.process.send_signal(signal.SIGINT)
+    job.wait_for_exit(123)
+
+
+def test_down_ends_the_wait(store, tmp_path, archive):
+    job = Job(store, tmp_path, archive, "--staging", "blocking")
+    write_files(job.directory, {"large": 20 * MIB})
+    job.end_command()
+    job.wait_for_message("retrying until SIGINT or `mayfly down`")
+    store.run_cli("down")
+    job.wait_for_exit(123)
+
+
 def test_archive_that_stays_full_ends_with_the_lost_files_named(store, tmp_path, archive):
     job = Job(store, tmp_path, archive, "--report", tmp_path / "report", "--archive-timeout", "1s")
     write_files(job.directory, {"large": 20 * MIB, "small": 7})
@@ -199,7 +226,7 @@ def test_failure_survives_a_retry_with_a_full_temporary_directory(store, tmp_pat
     job = Job(store, tmp_path, archive, "--staging", "blocking")
     write_files(job.directory, {"blocked": 1, "volume": 3 * MIB})
     job.end_command()
-    wait_until(lambda: job.log.read_text().count("retrying for up to") >= 2, 60)
+    wait_until(lambda: job.log.read_text().count("keeping the store") >= 2, 60)
     (tmp_path / "tmp").rename(tmp_path / "old")
     (tmp_path / "tmp").symlink_to("/proc")
     (archive / "filler").unlink()

@@ -80,7 +80,8 @@ def test_existing_directories_keep_their_modes(store, tmp_path):
     archive = tmp_path / "archive"
     # The mode in the archive, and the mode in the store.
     modes = [(0o2770, 0o755), (0o700, 0o777), (0o755, 0o555), (0o550, 0o755), (0o500, 0o555),
-             (0o3775, 0o2775), (0o1777, 0o555)]
+             (0o3775, 0o2775), (0o1777, 0o555), (0o1700, 0o555), (0o1755, 0o555),
+             (0o3755, 0o555)]
     script = 'cd "$MAYFLY_ROOT"'
     for index, (archive_mode, store_mode) in enumerate(modes):
         (archive / str(index)).mkdir(parents=True)
@@ -92,6 +93,21 @@ def test_existing_directories_keep_their_modes(store, tmp_path):
     for index, (archive_mode, _) in enumerate(modes):
         assert stat.S_IMODE((archive / str(index)).stat().st_mode) == archive_mode
         assert (archive / str(index) / "file").read_text() == "data\n"
+
+
+@pytest.mark.parametrize("archive_mode, expected_mode", [
+    (0o1700, 0o1700),
+    (0o1455, 0o555),  # An earlier stage-out has ended after its mkdir,
+    (0o5755, 0o555),  # or after its chmod.
+])
+def test_only_a_provisional_directory_gets_the_mode_of_the_store(start_store, tmp_path,
+                                                                 archive_mode, expected_mode):
+    store = start_store(2)
+    (store.mounts[0] / "scan").mkdir(0o555)
+    (tmp_path / "archive/scan").mkdir(parents=True)
+    (tmp_path / "archive/scan").chmod(archive_mode)
+    store.run_cli("stage-out", "/", tmp_path / "archive")
+    assert stat.S_IMODE((tmp_path / "archive/scan").stat().st_mode) == expected_mode
 
 
 def test_partial_files_are_private(store, tmp_path):
@@ -146,6 +162,20 @@ def test_directories_of_another_user_are_filled(user_store):
     assert (archive / "scan/new/volume").read_text() == "data\n"
     assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o3775
     assert (archive / "scan/new").stat().st_mode & stat.S_ISGID
+
+
+@requires_root
+@pytest.mark.parametrize("staging", ["blocking", "overlapped"])
+def test_read_only_directory_passes_on_a_group_that_the_user_lacks(user_store, staging):
+    archive = user_store.directory.parent / "archive"
+    archive.mkdir()
+    os.chown(archive, -1, PROJECT_GROUP)
+    archive.chmod(0o2777)
+    script = 'cd "$MAYFLY_ROOT"; mkdir scan; echo data > scan/volume; chmod 555 scan'
+    user_store.run_job(2, "--staging", staging, "--stage-out", "/", archive,
+                       "--", "sh", "-ec", script, cwd=archive.parent)
+    assert (archive / "scan/volume").stat().st_gid == PROJECT_GROUP
+    assert stat.S_IMODE((archive / "scan").stat().st_mode) & ~stat.S_ISGID == 0o555
 
 
 @requires_root

@@ -66,7 +66,7 @@ def test_changes_after_the_precopy_leave_nothing_stale(store, job, archive):
     job.terminate()
     output = wait_for_exit(job, 128 + signal.SIGTERM).stderr
     # A pass may have copied "rewritten" again before the signal.
-    assert "published 2 files" in output or "published 3 files" in output
+    assert "(2 copied in the background" in output or "(3 copied in the background" in output
     assert_only_results_remain(archive, expected)
 
 
@@ -98,7 +98,7 @@ def test_names_of_an_unchanged_file_are_all_published_from_precopies(store, job,
     wait_until(lambda: len(list_precopies(archive)) == 6)
     expected = read_tree(directory)
     job.terminate()
-    assert "published 6 files" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    assert "(6 copied in the background" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
     assert_only_results_remain(archive, expected)
 
 

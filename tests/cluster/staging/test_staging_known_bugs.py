@@ -168,16 +168,6 @@ def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_pat
     assert (tmp_path / "archive/paused").stat().st_mtime_ns == mtime_ns
 
 
-def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path, expect_failure):
-    store = start_store(2)
-    (store.mounts[0] / "scan").mkdir(0o555)
-    (tmp_path / "archive/scan").mkdir(parents=True)
-    (tmp_path / "archive/scan").chmod(0o1700)
-    store.run_cli("stage-out", "/", tmp_path / "archive")
-    expect_failure("a sticky directory looks like one that an earlier attempt has created")
-    assert (tmp_path / "archive/scan").stat().st_mode & 0o7777 == 0o1700
-
-
 def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_path):
     archive = tmp_path / "archive"
     archive.mkdir()

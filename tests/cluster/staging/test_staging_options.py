@@ -215,9 +215,9 @@ def test_sha256sum_accepts_the_checksum_list(filled_store, tmp_path):
     check = ["sha256sum", "--strict", "-c", tmp_path / "report.sha256"]
     filled_store.run_cli(*stage_out)
     # The first repetition lacks the digests and copies again. The second one skips every file.
-    for skipped in ("1 file", "7 files"):
+    for skipped in (1, 7):
         result = filled_store.run_cli(*stage_out, "--checksum", "sha256")
-        assert f"skipped {skipped}," in result.stderr
+        assert f"7 files ({skipped} already verified)" in result.stderr
         assert subprocess.check_output(check).count(b": OK\n") == 6
     (tmp_path / "out/large").write_bytes(b"damaged")
     assert subprocess.run(check, capture_output=True).stdout.count(b": FAILED\n") == 1

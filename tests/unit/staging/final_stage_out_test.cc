@@ -227,6 +227,45 @@ TEST_P(FinalStageOutTest, WritesTheReportBeforeTheJobEnds) {
   EXPECT_FALSE(has_time_left());
 }
 
+TEST_P(FinalStageOutTest, DefaultWaitsUntilTheJobEnds) {
+  get_plan().policy.waits_until_job_end = true;
+  set_remaining_time(2 * kTimeout);
+  fail_top_level_writes(ENOSPC);
+  run_stage_out();
+  EXPECT_TRUE(has_time_left());
+  EXPECT_TRUE(get_failures().contains("large"));
+  get_simulation().run_for(10s);
+  EXPECT_FALSE(has_time_left());
+}
+
+TEST_P(FinalStageOutTest, DefaultWithoutKnownEndOutlastsTheTimeout) {
+  get_plan().policy.waits_until_job_end = true;
+  fail_top_level_writes(EIO, kTimeout + 2min);
+  run_stage_out();
+  EXPECT_TRUE(compare_output());
+}
+
+TEST_P(FinalStageOutTest, DefaultUsesTheFallbackAfterTheTimeout) {
+  get_plan().policy.waits_until_job_end = true;
+  use_fallback();
+  fail_top_level_writes(EIO);
+  run_stage_out();
+  EXPECT_LT(get_elapsed_time(), kTimeout + 1min);
+  EXPECT_GT(expect_every_file_is_reachable(), 0);
+}
+
+TEST_P(FinalStageOutTest, DefaultReturnsToTheArchiveIfTheFallbackFails) {
+  get_plan().policy.waits_until_job_end = true;
+  use_fallback();
+  get_archive().set_faults({.before_operation = [this](const Operation& operation) {
+    const bool is_failing =
+        !operation.path.starts_with("/output") || get_elapsed_time() < 2 * kTimeout + 2min;
+    return operation.name == "write" && is_failing ? Status(Error{ENOSPC}) : Status();
+  }});
+  run_stage_out();
+  EXPECT_TRUE(compare_output());
+}
+
 TEST_P(FinalStageOutTest, DoesNotWaitForWhatWaitingCannotFix) {
   get_plan().transfers.push_back({Direction::kStageOut, "/other", "/absent"});
   const FileId file = *run_task(resolve_store_path(get_file_system(), "/data/small"));

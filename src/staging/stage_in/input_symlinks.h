@@ -1,0 +1,18 @@
+#pragma once
+
+#include "staging/archive/archive.h"
+#include "staging/transfer/transfer.h"
+
+namespace mayfly::staging {
+
+/// Sets `Transfer::input_layout` of the normalized stage-ins among `transfers`.
+void assign_input_layouts(std::vector<Transfer>& transfers);
+
+/// Returns the store's target for the symlink at `path`, which is relative to the staged directory
+/// and has `target` in the archive. If `target` exists in the archive, but would not lead to a copy
+/// of that file in the store, the result is anchored (see `anchor_symlink_target`). It blocks.
+Result<std::string> get_store_symlink_target(Archive& archive, const InputLayout& layout,
+                                             const PathFilter& filter, const std::string& path,
+                                             const std::string& target);
+
+}  // namespace mayfly::staging

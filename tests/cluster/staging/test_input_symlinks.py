@@ -1,0 +1,114 @@
+"""A staged-in symlink leads to the same file as in the archive, and is staged out as it was."""
+
+import os
+
+import pytest
+
+from support.precopies import write_contents
+
+both_staging_modes = pytest.mark.parametrize("staging_mode", ["blocking", "overlapped"])
+
+
+@pytest.fixture
+def archive(tmp_path):
+    path = tmp_path / "archive"
+    write_contents(path, {"detector/frames": b"frames\n", "raw/dark": b"dark\n",
+                          "raw/scan/deep/flat": b"flat\n"})
+    return path
+
+
+def create_symlinks(directory, targets):
+    for name, target in targets.items():
+        (directory / name).symlink_to(target)
+
+
+def read_symlinks(directory):
+    return {str(path.relative_to(directory)): os.readlink(path)
+            for path in directory.rglob("*") if path.is_symlink()}
+
+
+def run_in_store(store, script, *options):
+    """Returns the words that `script` prints."""
+    command = ["sh", "-ec", f'cd "$MAYFLY_ROOT"; {script}']
+    return store.run_job(2, *options, "--", *command).stdout.split()
+
+
+@both_staging_modes
+def test_symlinks_that_leave_the_tree_resolve(store, archive, tmp_path, staging_mode):
+    targets = {
+        "scan/direct": "../../detector/frames",
+        "scan/directory": "../../detector/",
+        "chain": "scan/direct",
+        "through_directory": "scan/directory/frames",
+        "scan/deep/top": "../..",
+        "through_parent": "scan/deep/top/../detector/frames",
+        "outer_chain": "../alias",
+        "absolute": f"{archive}/.//.//./detector/frames",
+        "reentering": "../raw/dark",
+        "shortcut": "scan/deep",
+        "inside": "shortcut/../../dark",
+        "dangling": "../missing",
+    }
+    create_symlinks(archive / "raw", targets)
+    create_symlinks(archive, {"alias": "detector/frames"})
+    # The links resolve from the real directory, not from this name of it.
+    create_symlinks(tmp_path, {"latest": "archive/raw"})
+    script = """cd input; cat scan/direct chain through_directory through_parent outer_chain
+                cat absolute reentering; readlink inside dangling"""
+    words = run_in_store(store, script, "--staging", staging_mode, "--report", tmp_path / "report",
+                         "--stage-in", tmp_path / "latest", "/input",
+                         "--stage-out", "/input", tmp_path / "output")
+    assert words == [*["frames"] * 6, "dark", targets["inside"], targets["dangling"]]
+    assert read_symlinks(tmp_path / "output") == targets
+    store.run_cli("verify", tmp_path / "report")
+
+
+@both_staging_modes
+@pytest.mark.parametrize("source, destination, expected", [
+    ("detector", "/detector", "changed"),  # The layouts agree, so the link uses the store's copy.
+    ("detector", "/elsewhere", "frames"),
+    ("decoy", "/detector", "frames"),
+])
+def test_symlink_into_another_staged_tree(store, archive, staging_mode, source, destination,
+                                          expected):
+    write_contents(archive, {"decoy/frames": b"decoy\n"})
+    create_symlinks(archive, {"raw/scan/link": "../../detector/frames"})
+    words = run_in_store(store, f"echo changed > .{destination}/frames; cat raw/scan/link",
+                         "--staging", staging_mode, "--stage-in", archive / "raw", "/raw",
+                         "--stage-in", archive / source, destination)
+    assert words == [expected]
+
+
+@both_staging_modes
+def test_symlink_to_an_excluded_file_resolves(store, archive, staging_mode):
+    create_symlinks(archive / "raw", {"excluded": "scan/deep/flat", "scan/included": "../dark"})
+    words = run_in_store(store, "cat raw/excluded; readlink raw/scan/included", "--staging",
+                         staging_mode, "--stage-in", archive / "raw", "/raw", "--exclude", "deep/")
+    assert words == ["flat", "../dark"]
+
+
+@both_staging_modes
+def test_symlink_that_cannot_be_kept_fails_the_stage_in(store, archive, staging_mode):
+    create_symlinks(archive, {"raw/long": "./" * 2035 + "../detector/frames"})
+    job = store.run_job(2, "--staging", staging_mode, "--stage-in", archive / "raw", "/raw",
+                        "--", "sh", "-c", 'ls "$MAYFLY_ROOT/raw"', expected_code=122)
+    assert f'failed: "{archive}/raw/long"' in job.stderr
+
+
+def test_stage_in_command_reports_the_target_in_the_archive(store, archive, tmp_path):
+    create_symlinks(archive, {"raw/link": "../detector/frames"})
+    store.start(2)
+    store.run_cli("stage-in", archive / "raw", "/raw", "--report", tmp_path / "report")
+    assert (store.mounts[1] / "raw/link").read_text() == "frames\n"
+    store.run_cli("verify", tmp_path / "report")
+
+
+def test_restored_symlinks_lead_where_they_did(store, archive):
+    create_symlinks(archive, {"raw/link": "../detector/frames"})
+    options = ["--stage-in", archive / "raw", "/raw", "--checkpoint", "/jobs/state",
+               archive / "state"]
+    run_in_store(store, """mkdir -p jobs/state; cp -P raw/link jobs/state/input
+                           ln -s ../detector/frames jobs/state/own""", *options)
+    words = run_in_store(store, """mkdir jobs/detector; echo own > jobs/detector/frames
+                                   cat jobs/state/input jobs/state/own""", *options)
+    assert words == ["frames", "own"]
