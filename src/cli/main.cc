@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands/arguments.h"
+#include "cli/commands/checkpoint_command.h"
 #include "cli/commands/doctor.h"
 #include "cli/commands/preload.h"
 #include "cli/commands/s3_environment.h"
@@ -83,6 +84,9 @@ int run_subcommand(const Arguments& arguments) {
       break;
     case Subcommand::kStage:
       status = run_staging_command(arguments);
+      break;
+    case Subcommand::kCheckpoint:
+      status = declare_checkpoint(arguments.get_state_directory());
       break;
     case Subcommand::kRecover:
       status = recover_directory(arguments);

@@ -247,6 +247,8 @@ class ArgumentParser {
     add_transfer_options(
         add_subcommand("stage-out", Subcommand::kStage, "Copy a directory out and verify it"),
         Direction::kStageOut, arguments_);
+    add_subcommand("checkpoint", Subcommand::kCheckpoint,
+                   "Declare that the job's --checkpoint directories are consistent now");
     add_recover_options(add_subcommand("recover", Subcommand::kRecover,
                                        "Publish what a killed job had saved in the archive"),
                         arguments_);

@@ -21,6 +21,7 @@ enum class Subcommand : uint8_t {
   kDoctor,
   kS3Environment,
   kStage,
+  kCheckpoint,
   kRecover,
   kVerify,
   kDown,

@@ -91,6 +91,45 @@ void add_archive_fault_options(CLI::App& app, StageOutPolicy& policy) {
       ->type_name("DIR");
 }
 
+void add_checkpoint_options(CLI::App& app, std::vector<Transfer>& transfers) {
+  const auto add_checkpoint = [&transfers](const PathPair& paths) {
+    reject_option_as_path("--checkpoint", paths);
+    transfers.push_back({Direction::kStageOut, paths.second, paths.first});
+    transfers.back().is_checkpoint = true;
+  };
+  app.add_option_function<PathPair>(
+         "--checkpoint", add_checkpoint,
+         "Restore a directory, and save it while COMMAND runs; repeatable")
+      ->type_name("STORE_PATH ARCHIVE_DIR")
+      ->trigger_on_parse();
+  const auto add_modifier = [&](const std::string& name, const std::string& type_name,
+                                const std::string& description, auto modify) {
+    const auto apply_value = [name, modify, &transfers](const std::string& value) {
+      if (transfers.empty() || !transfers.back().is_checkpoint)
+        throw CLI::ValidationError(name, "must follow its --checkpoint");
+      const Status status = modify(value, transfers.back());
+      if (!status) throw CLI::ValidationError(name, status.get_error().to_string());
+    };
+    app.add_option_function<std::string>(name, apply_value,
+                                         description + "; for the preceding --checkpoint")
+        ->type_name(type_name)
+        ->trigger_on_parse();
+  };
+  add_modifier("--checkpoint-marker", "PATTERN",
+               "The file that COMMAND writes last in each generation",
+               [](const std::string& pattern, Transfer& checkpoint) {
+                 return checkpoint.marker.add_rule(false, pattern);
+               });
+  add_modifier("--checkpoint-interval", "DURATION",
+               "Commit undeclared changes at least this often (default: 60s; 0: never)",
+               [](const std::string& text, Transfer& checkpoint) -> Status {
+                 ASSIGN_OR_RETURN(const Duration interval,
+                                  text == "0" ? Duration::zero() : parse_duration(text));
+                 checkpoint.checkpoint_interval_ns = interval.count();
+                 return {};
+               });
+}
+
 void add_unclosed_option(CLI::App& app, Arguments& arguments) {
   const auto add_pattern = [&arguments](const std::string& pattern) {
     const Status status = arguments.allowed_unclosed.add_rule(false, pattern);
@@ -122,27 +161,7 @@ void add_run_staging_options(CLI::App& app, Arguments& arguments) {
                                     "Copy a directory out; repeatable")
       ->type_name("STORE_PATH ARCHIVE_DIR")
       ->trigger_on_parse();
-  const auto add_checkpoint = [&transfers](const PathPair& paths) {
-    reject_option_as_path("--checkpoint", paths);
-    transfers.push_back({Direction::kStageOut, paths.second, paths.first});
-    transfers.back().is_checkpoint = true;
-  };
-  app.add_option_function<PathPair>(
-         "--checkpoint", add_checkpoint,
-         "Restore a directory, and save it while COMMAND runs; repeatable")
-      ->type_name("STORE_PATH ARCHIVE_DIR")
-      ->trigger_on_parse();
-  const auto add_marker = [&transfers](const std::string& pattern) {
-    const Status status = transfers.empty() || !transfers.back().is_checkpoint
-                              ? Error{EINVAL, "must follow its --checkpoint"}
-                              : transfers.back().marker.add_rule(false, pattern);
-    if (!status) throw CLI::ValidationError("--checkpoint-marker", status.get_error().to_string());
-  };
-  app.add_option_function<std::string>(
-         "--checkpoint-marker", add_marker,
-         "The file that COMMAND writes last in each generation; for the preceding --checkpoint")
-      ->type_name("PATTERN")
-      ->trigger_on_parse();
+  add_checkpoint_options(app, transfers);
   add_unclosed_option(app, arguments);
   add_filter_options(app, arguments, "; for the preceding --stage-in, --stage-out or --checkpoint");
   add_report_options(app, Direction::kStageOut, arguments);
@@ -192,6 +211,13 @@ void add_recover_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--report", options.report_path,
                  "Write the report here (default: the job's --report, or a file in ARCHIVE_DIR)")
       ->type_name("FILE");
+  const auto select_commit = [&options](const std::string& name) {
+    options.selected_commit = name == "previous" ? KeptCommit::kPrevious : KeptCommit::kLastClean;
+  };
+  app.add_option_function<std::string>("--commit", select_commit,
+                                       "Revert a checkpoint to this earlier commit")
+      ->type_name("previous|last-clean")
+      ->check(CLI::IsMember({"previous", "last-clean"}).description(""));
   app.add_flag("--ignore-locks", options.ignores_locks,
                "Take the job for ended although a dead NFS client still has its lock");
 }
@@ -200,6 +226,14 @@ Status complete_staging_options(Arguments& arguments) {
   const std::string log_directory = arguments.launch.settings.log_directory;
   for (Transfer& transfer : arguments.transfers) {
     transfer.allowed_unclosed = arguments.allowed_unclosed;
+    const int64_t interval_ns = transfer.checkpoint_interval_ns;
+    if (!transfer.marker.rules.empty() && interval_ns != 0 &&
+        interval_ns != Transfer().checkpoint_interval_ns) {
+      return make_error(
+          EINVAL,
+          "--checkpoint {:?} has a --checkpoint-marker, which excludes --checkpoint-interval",
+          transfer.store_path);
+    }
     // The logs would be restored and committed, and would then count as changed.
     if (transfer.is_checkpoint && !log_directory.empty() &&
         find_relative_path(log_directory, transfer.archive_directory)) {

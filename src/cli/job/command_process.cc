@@ -38,8 +38,7 @@ class CommandSupervisor {
       supervise_briefly();
     }
     if (is_terminating()) signal_all_processes(SIGKILL);
-    ending_.has_exited = !command_->was_killed();
-    return CommandOutcome{command_->get_exit_code(), ending_};
+    return CommandOutcome{command_->get_exit_code(), is_terminating()};
   }
 
  private:
@@ -58,10 +57,7 @@ class CommandSupervisor {
     }
   }
 
-  static int64_t get_steady_time_ns() { return get_steady_time().time_since_epoch() / 1ns; }
-
-  void start_grace_period(int64_t signal_time_ns) {
-    ending_.record_signal(signal_time_ns);
+  void start_grace_period() {
     kill_time_ = std::min(kill_time_, get_steady_time() + options_.grace_period);
   }
 
@@ -75,7 +71,7 @@ class CommandSupervisor {
                    get_steady_time() + kPollInterval);
     if (has_signal()) forward_signals();
     if (const int number = is_terminating() ? 0 : options_.get_ending_signal()) {
-      start_grace_period(get_steady_time_ns());
+      start_grace_period();
       signal_all_processes(number);
     }
     if (get_steady_time() >= kill_time_) signal_all_processes(SIGKILL);
@@ -83,7 +79,6 @@ class CommandSupervisor {
 
   /// A second copy of a signal would interrupt a handler, and makes mpirun kill its tasks.
   void forward_signals() {
-    const int64_t arrival_time_ns = get_steady_time_ns();
     std::this_thread::sleep_for(kSignalDeliveryTime);
     const int group_signal = group_probe_.take_signal();
     const int job_signal = job_probe_.take_signal();
@@ -97,7 +92,7 @@ class CommandSupervisor {
       }
     }
     while (const int number = termination_signals_.take_signal()) {
-      start_grace_period(number == delivered_signal ? arrival_time_ns : get_steady_time_ns());
+      start_grace_period();
       signal_all_processes(number == delivered_signal ? SIGCONT : number);
     }
   }
@@ -112,7 +107,6 @@ class CommandSupervisor {
   std::optional<SpawnedProcess> command_;
   std::optional<CommandWorkers> workers_;  ///< Is set if COMMAND has no group of its own.
   TimePoint kill_time_ = kNoDeadline;
-  CommandEnding ending_;
 };
 
 }  // namespace

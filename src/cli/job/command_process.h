@@ -35,7 +35,8 @@ struct CommandOptions {
 
 struct CommandOutcome {
   int exit_code = 0;
-  CommandEnding ending;  ///< After a signal, it may have exited with 0 before finishing its work.
+  /// After a termination signal, it may have exited with 0 before finishing its work.
+  bool was_terminated = false;
 };
 
 /// Runs COMMAND, and forwards the signals that it would have received in place of this process.

@@ -305,6 +305,7 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() {
   // Slurm starts a requeued job only after its earlier processes have ended, or their node has.
   if (std::getenv("SLURM_RESTART_COUNT") != nullptr)
     options.requeued_job_id = plan_.scheduler_job_id;
+  options.allowed_unclosed = arguments_.allowed_unclosed;
   options.restored_directories = list_checkpoint_destinations(plan_);
   std::vector<Transfer> restores;
   for (const Transfer& transfer : plan_.transfers) {
@@ -418,11 +419,10 @@ std::optional<Duration> JobStaging::get_remaining_time() const {
   return Duration(end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
 }
 
-void JobStaging::record_command_ending(std::string unfinished_cause, CommandEnding ending,
+void JobStaging::record_command_ending(std::string unfinished_cause,
                                        absl::FunctionRef<bool()> is_cancelled) {
   if (plan_.transfers.empty()) return;
   plan_.unfinished_cause = std::move(unfinished_cause);
-  plan_.command_ending = ending;
   std::ignore = heartbeat_->update_plan(plan_, is_cancelled);  // Later steps report a failure.
 }
 

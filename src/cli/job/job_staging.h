@@ -53,8 +53,7 @@ class JobStaging {
 
   /// Adds the ending to the plan, and sends that to the daemons until they have it, `is_cancelled`
   /// or a timeout. Unless `unfinished_cause` is empty, the report does not verify.
-  void record_command_ending(std::string unfinished_cause, CommandEnding ending,
-                             absl::FunctionRef<bool()> is_cancelled);
+  void record_command_ending(std::string unfinished_cause, absl::FunctionRef<bool()> is_cancelled);
 
   /// Runs the final stage-out, and records it in the summary.
   Status stage_out();

@@ -104,7 +104,7 @@ class Job {
     });
     const CommandOutcome outcome = supervise_command(scheduler, ownership);
     summary_.command_exit_code = outcome.exit_code;
-    summary_.was_command_terminated = outcome.ending.signal_time_ns.has_value();
+    summary_.was_command_terminated = outcome.was_terminated;
     summary_.end_phase("command");
 
     if (has_results() ? !ownership.confirm_ownership(signals_) : ownership.is_lost()) {
@@ -113,8 +113,7 @@ class Job {
     const std::string unfinished_cause = describe_unfinished_command(outcome, scheduler);
     // A teardown since the last heartbeat may be what has ended COMMAND.
     bool is_lost = false;
-    staging_.record_command_ending(unfinished_cause, outcome.ending,
-                                   [&] { return is_lost = ownership.is_lost(); });
+    staging_.record_command_ending(unfinished_cause, [&] { return is_lost = ownership.is_lost(); });
     if (is_lost) return report_lost_ownership(ownership);
     const Status stage_out_status = staging_.stage_out();
     monitor_.set_exit_policy({OwnerExitPolicy::Action::kTearDown});
@@ -191,7 +190,7 @@ class Job {
                                                  const SchedulerWatch& scheduler) {
     if (outcome.exit_code != 0)
       return fmt::format("COMMAND exited with code {}", outcome.exit_code);
-    if (outcome.ending.signal_time_ns) return "COMMAND was ended by a termination signal";
+    if (outcome.was_terminated) return "COMMAND was ended by a termination signal";
     return scheduler.query_signal_count() > 0 ? "the job's steps received a termination signal"
                                               : "";
   }

@@ -1,6 +1,7 @@
 #include "client/library/mayfly.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/queue.h>
 
 #include <cstdio>
@@ -11,6 +12,7 @@
 #include "client/library/file.h"
 #include "client/library/interrupted_calls.h"
 #include "client/library/rename.h"
+#include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
 using mayfly::FileDescriptor;
@@ -174,6 +176,22 @@ int mayfly_rename(const char* path, const char* new_path, unsigned flags) {
   return call_kernel([&] {
     return flags != 0 ? rename_path()
                       : client::rename_entry(AT_FDCWD, path, AT_FDCWD, new_path, rename_path);
+  });
+}
+
+int mayfly_checkpoint() {
+  const char* const root = std::getenv("MAYFLY_ROOT");
+  const char* const path = root != nullptr && *root != '\0' ? root : ".";
+  return call_kernel([&] {
+    const int descriptor =
+        static_cast<int>(TEMP_FAILURE_RETRY(::open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC)));
+    if (descriptor < 0) return descriptor;
+    const int result = static_cast<int>(
+        TEMP_FAILURE_RETRY(::ioctl(descriptor, mayfly::kDeclareCheckpointCommand)));
+    const int error = errno;
+    ::close(descriptor);
+    errno = error;
+    return result;
   });
 }
 

@@ -49,6 +49,12 @@ int mayfly_rmdir(const char* path);
 /* `flags` are those of renameat2(2): 0 or RENAME_NOREPLACE. Returns 0. */
 int mayfly_rename(const char* path, const char* new_path, unsigned flags);
 
+/* Declares that the job's --checkpoint directories are consistent, and returns 0 once their state
+ * has been captured; the archive gets it in the background. One process calls it, on any node,
+ * after all have closed or synced their files. The store is that of $MAYFLY_ROOT, or else of the
+ * working directory. Fails with ENOENT if the job has no --checkpoint. See docs/checkpoints.md. */
+int mayfly_checkpoint(void); /* NOLINT(modernize-redundant-void-arg): a C prototype. */
+
 /* Returns 1 if reads of `path` can use shared memory, and 0 if they go through the kernel. */
 int mayfly_is_accelerated(const char* path);
 

@@ -274,6 +274,10 @@ class FileSystem {
 
   /// Estimates the whole store's usage from this node's share.
   virtual Task<Result<FileSystemUsage>> get_usage() = 0;
+
+  /// Declares an instant of each of the job's checkpoints, and returns once it has been cut. Fails
+  /// with ENOENT if the job has none.
+  virtual Task<Status> declare_checkpoint() { co_return Error{ENOENT}; }
 };
 
 }  // namespace mayfly

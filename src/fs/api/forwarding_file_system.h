@@ -175,6 +175,7 @@ class ForwardingFileSystem : public FileSystem {
     return target_.test_lock(handle, lock);
   }
   Task<Result<FileSystemUsage>> get_usage() override { return target_.get_usage(); }
+  Task<Status> declare_checkpoint() override { return target_.declare_checkpoint(); }
 
  protected:
   FileSystem& get_target() const { return target_; }

@@ -142,8 +142,6 @@ Task<Result<AppendRange>> assign_range(MetadataOperation operation, const Reserv
   const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
-  if (std::exchange(inode.append_sync_count, inode.sync_count) != inode.sync_count)
-    inode.size_before_appends = offset;
   record_append(inode, offset);
   const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
   raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));

@@ -31,8 +31,7 @@ Task<Status> finish_truncate(MetadataShard& shard, FileId file, Inode& inode) {
 /// Sets the size at once. Data in other shards is erased afterwards, under `needs_trim`.
 void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size) {
   inode.size = size;
-  inode.append_end = inode.size_before_appends = 0;
-  inode.append_sync_count = inode.sync_count;
+  inode.append_end = 0;
   inode.annotation.clear();
   inode.needs_trim = has_remote_chunks(inode);
   inode.is_placement_final = true;

@@ -54,9 +54,8 @@ enum class WriteInterruption : uint8_t {
   kSuperseded,
 };
 
-inline constexpr uint64_t kUnknownClosedSize = UINT64_MAX;
 /// A close has followed all writes, but their handle has other descriptors or mappings.
-inline constexpr uint64_t kUnconfirmedClosedSize = UINT64_MAX - 1;
+inline constexpr uint64_t kUnconfirmedClosedSize = UINT64_MAX;
 
 struct Attributes {
   FileId id;
@@ -98,10 +97,8 @@ struct Attributes {
   /// version, and is never set again.
   bool is_importing = false;
   /// If all unclosed writes are appends, the size before them, and otherwise 0 or
-  /// `kUnconfirmedClosedSize`. It is current only in the result of `collect_attributes`. With
-  /// `has_dead_writer()`, it is the size before the `AttributeChange::unsynced_tail` with which the
-  /// file ends. Without one, it is `size` if appends have followed a close or sync,
-  /// `kUnknownClosedSize` if other writes have, and otherwise 0.
+  /// `kUnconfirmedClosedSize`. It is current only in the result of `collect_attributes`. It is 0
+  /// with `has_dead_writer()`.
   uint64_t closed_size = 0;
 
   bool has_closed_prefix() const {
@@ -152,9 +149,6 @@ struct AttributeChange {
   bool marks_killed_synced_writer = false;  ///< Like `marks_killed_writer`.
   bool was_writer_terminated = false;  ///< With either mark. See `WriteInterruption::kTerminated`.
   bool keeps_readable = false;         ///< With `marks_damaged`: no acknowledged byte is missing.
-  bool was_writer_appending = false;   ///< With `marks_killed_writer`: its handle had O_APPEND.
-  /// With `marks_killed_writer`: the range that all its unsynced writes have appended, or empty.
-  ByteRange unsynced_tail;
   DamageEvent damage_event = DamageEvent::kNone;  ///< It excludes the other fields.
 };
 

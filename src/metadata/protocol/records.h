@@ -140,12 +140,6 @@ struct Inode {
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
-  /// The size at a close or sync that appends have followed, or 0. A truncate resets it.
-  uint64_t size_before_appends = 0;
-  ByteRange torn_tail;  ///< The adjacent `AttributeChange::unsynced_tail`s of the last deaths.
-  /// Since it was last emptied, the file had data and no unsynced writes before a write or a death.
-  bool had_synced_data = false;
-  uint32_t append_sync_count = 0;  ///< The `sync_count` at the last append or truncate.
   FileOrigin origin = FileOrigin::kTruncated;
   std::optional<LocalRange> local_range;
   /// Until this is set, only the creator has written, and it may extend `local_range`.

@@ -17,13 +17,6 @@ bool has_announced_writes(const WriterSync& sync) {
   return sync.announced_serial > sync.synced_serial;
 }
 
-/// Returns whether the file has data, and a close or sync has followed all its writes.
-bool has_only_synced_data(const Inode& inode) {
-  return inode.size > 0 && inode.sync_count > 0 && !inode.has_killed_writer &&
-         inode.lost_writers.empty() &&
-         std::ranges::none_of(inode.writer_syncs, has_announced_writes);
-}
-
 /// Returns whether the eviction of `node` was recorded.
 bool erase_eviction(Inode& inode, NodeId node) {
   const bool was_lost = std::erase(inode.lost_writers, node) > 0;
@@ -103,11 +96,7 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
     if (report.announced_serial == 0) erase_eviction(inode, writer.node);
   }
   sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
-  if (report.announced_serial > sync.announced_serial) {
-    put_writer_sync(inode, sync);
-    inode.had_synced_data |= has_only_synced_data(inode);
-    sync.announced_serial = report.announced_serial;
-  }
+  sync.announced_serial = std::max(sync.announced_serial, report.announced_serial);
   put_writer_sync(inode, sync);
   return true;
 }
@@ -178,14 +167,10 @@ bool has_unclosed_writes(const Inode& inode) {
 }
 
 uint64_t get_closed_size(const Inode& inode) {
-  if (!has_dead_writer(inode)) return inode.writers.empty() ? 0 : inode.closed_size;
-  if (inode.torn_tail.begin > 0 && inode.torn_tail.end == inode.size) return inode.torn_tail.begin;
-  if (inode.size_before_appends > 0) return inode.size;
-  return inode.had_synced_data ? kUnknownClosedSize : 0;
+  return inode.writers.empty() || has_dead_writer(inode) ? 0 : inode.closed_size;
 }
 
 void clear_dead_writers(Inode& inode) {
-  inode.torn_tail = {};
   inode.lost_writers.clear();
   inode.unconfirmed_writers.clear();
   inode.unclosed_writers.clear();
@@ -195,23 +180,10 @@ void clear_dead_writers(Inode& inode) {
 }
 
 void apply_writer_change(Inode& inode, const AttributeChange& change) {
-  if (change.size) inode.torn_tail = {};
-  if (change.size == 0) {
-    clear_dead_writers(inode);
-    inode.had_synced_data = false;
-  }
+  if (change.size == 0) clear_dead_writers(inode);
   if (change.cleared_kill_count == inode.kill_count && has_dead_writer(inode)) {
     supersede_dead_writers(inode);
     count_sync(inode);
-  }
-  // The writer's data was still in its buffer.
-  if (change.marks_killed_writer && has_only_synced_data(inode)) {
-    inode.had_synced_data = true;
-    if (change.was_writer_appending) inode.size_before_appends = inode.size;
-  }
-  if (const ByteRange tail = change.unsynced_tail; tail.begin < tail.end) {
-    const bool is_continued = inode.torn_tail.end == tail.begin;
-    inode.torn_tail = {is_continued ? inode.torn_tail.begin : tail.begin, tail.end};
   }
   inode.has_killed_synced_writer |= change.marks_killed_synced_writer;
   inode.has_killed_writer |=

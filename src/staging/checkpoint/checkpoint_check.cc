@@ -34,6 +34,23 @@ Result<FileState> check_file(Archive& archive, const std::string& path, const Ar
   return *checksum == *copy.checksum ? FileState::kIntact : FileState::kChanged;
 }
 
+/// Fails if a restart would resume from a file that `--allow-unclosed` does not match.
+Status check_unclosed_files(const std::string& path, Snapshot entries,
+                            const RecoveryOptions& options) {
+  std::erase_if(entries, [&](const auto& item) {
+    return options.allowed_unclosed.excludes_file(item.first);
+  });
+  if (is_clean(entries)) return {};
+  const Error error = make_error(
+      EBADMSG,
+      "at the checkpoint's last commit, {}; resume from that with --allow-unclosed PATTERN, or "
+      "first run `mayfly recover --commit last-clean {:?}`",
+      describe_unclosed_files(entries), path);
+  if (options.precedes_restart) return error;
+  print_recovery_line(options, "warning: " + error.to_string());
+  return {};
+}
+
 }  // namespace
 
 Result<bool> check_committed_files(Archive& archive, const std::string& path,
@@ -62,7 +79,10 @@ Result<bool> check_committed_files(Archive& archive, const std::string& path,
         fmt::format("{:?} {}", copies[index].first,
                     states[index] == FileState::kMissing ? "is missing" : "has changed"));
   }
-  if (names.empty()) return true;
+  if (names.empty()) {
+    RETURN_IF_ERROR(check_unclosed_files(path, manifest.entries, options));
+    return true;
+  }
   const size_t damaged_count = names.size();
   if (damaged_count > kMaxNamedFileCount) {
     names.resize(kMaxNamedFileCount);

@@ -8,7 +8,6 @@
 #include "base/planted_bug.h"
 #include "staging/archive/archive_directories.h"
 #include "staging/archive/temporary_name.h"
-#include "staging/checkpoint/checkpoint_changes.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/precopy_cleanup.h"
 #include "staging/transfer/paths.h"
@@ -21,7 +20,7 @@ constexpr std::string_view kCommitPrefix = "commit-";
 constexpr std::string_view kFencePrefix = "fence-";
 
 /// For a reader that ignores the manifest, new files come before the marker, and removals last.
-enum class Phase : uint8_t { kMakeWay, kDirectories, kFiles, kNewestFile, kRemove };
+enum class Phase : uint8_t { kMakeWay, kDirectories, kFiles, kNewestFile, kMarkers, kRemove };
 
 /// Returns whether `next` has an entry of another type at `path` or at one of its ancestors.
 bool is_in_the_way(const Manifest& previous, const Manifest& next, std::string path) {
@@ -54,7 +53,8 @@ ArchiveStep make_single_step(std::function<Status(Archive&)> function) {
 }  // namespace
 
 void plan_operations(const Manifest& previous,
-                     const std::map<std::string, std::string>& hidden_names, Manifest& next) {
+                     const std::map<std::string, std::string>& hidden_names,
+                     const PathFilter& marker, Manifest& next) {
   // Within a phase, deeper entries are removed first, and deeper directories renamed last.
   std::map<std::pair<Phase, int64_t>, std::vector<CommitOperation>> stages;
   for (const auto& [path, entry] : previous.entries) {
@@ -66,10 +66,16 @@ void plan_operations(const Manifest& previous,
                     .type = entry.type,
                     .removed_copy = is_directory ? ArchivedCopy() : previous.copies.at(path)});
   }
-  const std::string newest_path = find_newest_path(next.entries);
+  const auto newest = std::ranges::max_element(hidden_names, {}, [&](const auto& item) {
+    const SnapshotEntry& entry = next.entries.at(item.first);
+    return std::tuple(entry.type != EntryType::kDirectory, entry.ctime_ns,
+                      entry.attributes.mtime_ns);
+  });
   for (const auto& [path, hidden_name] : hidden_names) {
     const EntryType type = next.entries.at(path).type;
-    const Phase file_phase = path == newest_path ? Phase::kNewestFile : Phase::kFiles;
+    const Phase file_phase = marker.is_excluded(path, false) ? Phase::kMarkers
+                             : path == newest->first         ? Phase::kNewestFile
+                                                             : Phase::kFiles;
     stages[{type == EntryType::kDirectory ? Phase::kDirectories : file_phase,
             type == EntryType::kDirectory ? std::ranges::count(path, '/') : 0}]
         .push_back({.path = path, .type = type, .hidden_name = hidden_name});
@@ -183,7 +189,12 @@ std::vector<ArchiveStep> CheckpointDirectory::plan_application(const Manifest& m
   }
   if (!manifest.operations.empty()) {
     steps.push_back(make_single_step(
-        [this](Archive& archive) { return previous_commit_.publish_pending(archive); }));
+        [this](Archive& archive) { return kept_commits_.publish_previous(archive); }));
+  }
+  if (is_clean(manifest.entries)) {
+    steps.push_back(make_single_step([this](Archive& archive) {
+      return kept_commits_.remove_commit(archive, KeptCommit::kLastClean);
+    }));
   }
   steps.push_back(make_single_step([this, &manifest](Archive& archive) -> Status {
     RETURN_IF_ERROR(archive.rename_file(get_commit_path(manifest),
@@ -239,7 +250,7 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
 }
 
 Status CheckpointDirectory::remove_uncommitted_entries(Archive& archive) const {
-  RETURN_IF_ERROR(previous_commit_.remove_pending(archive));
+  RETURN_IF_ERROR(kept_commits_.remove_pending(archive));
   // A kill during `update_result_list` leaves its temporary file.
   RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
     if (!entry.name.ends_with(".tmp")) return Status();

@@ -10,21 +10,24 @@
 
 #include "staging/archive/archive_files.h"
 #include "staging/checkpoint/checkpoint_manifest.h"
-#include "staging/checkpoint/previous_commit.h"
+#include "staging/checkpoint/kept_commits.h"
+#include "staging/transfer/path_filter.h"
 
 namespace mayfly::staging {
 
 /// Fills `next.operations`. `hidden_names` has the hidden name of each entry that is to be renamed.
 void plan_operations(const Manifest& previous,
-                     const std::map<std::string, std::string>& hidden_names, Manifest& next);
+                     const std::map<std::string, std::string>& hidden_names,
+                     const PathFilter& marker, Manifest& next);
 
 /// The archive's side of a checkpoint directory, for one writer. The methods block.
 class CheckpointDirectory {
  public:
   CheckpointDirectory(std::string path, uint64_t writer_id);
 
+  const std::string& get_path() const { return path_; }
   const std::string& get_control_directory() const { return control_directory_; }
-  const PreviousCommit& get_previous_commit() const { return previous_commit_; }
+  const KeptCommits& get_kept_commits() const { return kept_commits_; }
 
   /// Returns the last committed manifest, if there is one. Its `operations` are empty if they have
   /// been applied.
@@ -56,7 +59,7 @@ class CheckpointDirectory {
   const std::string control_directory_;
   const std::string fence_;
   const std::string fenced_path_;  ///< Leads to `path_` only while the fence exists.
-  const PreviousCommit previous_commit_{path_, fence_};
+  const KeptCommits kept_commits_{path_, fence_};
 };
 
 }  // namespace mayfly::staging

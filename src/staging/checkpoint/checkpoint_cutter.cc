@@ -9,10 +9,8 @@ using Outcome = UnlockDirectory::Outcome;
 using ResultState = MarkedResults::State;
 
 constexpr std::string_view kLostResultMessage =
-    "a result that preceded the last marker was removed before its precopy";
+    "a result that preceded the declared instant was removed before its precopy";
 
-/// The removals of one old generation share a round.
-constexpr Duration kRemovalDelay = 200ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kMaxRoundDelay = 1s;
 
@@ -50,17 +48,10 @@ Task<Status> release_files(std::shared_ptr<Cut> cut) {
 
 }  // namespace
 
-Cut::Cut(CutState state, WorkerContext& context, Attempt& attempt)
-    : CutState(std::move(state)),
+Cut::Cut(Snapshot entries, WorkerContext& context, Attempt& attempt)
+    : entries(std::move(entries)),
       membership(context.environment.membership),
-      files(context, attempt, [this](FileId file) {
-        check_membership();
-        return is_protected(file);
-      }) {}
-
-void Cut::check_membership() {
-  has_protection = has_protection && join_count == get_join_count(membership.get_view());
-}
+      files(context, attempt, std::bind_front(&Cut::is_protected, this)) {}
 
 CheckpointCutter::CheckpointCutter(DrainContext& context, const Transfer& checkpoint,
                                    const Manifest& committed, std::list<ResultDrain>& results)
@@ -70,12 +61,16 @@ CheckpointCutter::CheckpointCutter(DrainContext& context, const Transfer& checkp
       attempt_(context.environment, make_job(context.environment, checkpoint),
                {{executor_.get_random()}}),
       committed_(committed.entries),
-      latest_cut_(std::make_shared<Cut>(CutState{committed.entries}, worker_context_, attempt_)) {
+      latest_cut_(std::make_shared<Cut>(committed.entries, worker_context_, attempt_)),
+      has_declarations_(
+          committed.has_declarations ||
+          worker_context_.watches.get_watch(checkpoint.store_path).has_declarations()) {
   latest_cut_->serial = serial_ = committed.cut_serial;
   *latest_cut_->results = {.state = ResultState::kSaved, .passes = committed.results};
-  for (const auto& [path, entry] : committed_) {
-    if (entry.is_retained) retained_files_.try_emplace(path, entry, committed.cut_serial);
-  }
+}
+
+void CheckpointCutter::warn(std::string_view topic, std::string_view text) {
+  warn_about_checkpoint(context_, checkpoint_, topic, text);
 }
 
 Task<Status> CheckpointCutter::run_rounds() {
@@ -88,7 +83,7 @@ Task<Status> CheckpointCutter::run_rounds() {
           std::min(get_next_round_time(), start_time + kCancellationPollInterval));
       continue;
     }
-    const bool has_conflict = (co_await run_round(false)).get_code() == kConflict;
+    const bool has_conflict = (co_await run_round(nullptr)).get_code() == kConflict;
     // The program gets as much time as the rounds take, apart from their wait for the program.
     const Duration duration = executor_.get_time() - start_time - marker_wait_duration_;
     co_await sleep_for(
@@ -118,44 +113,31 @@ Task<> CheckpointCutter::adopt_replica() {
   if (replica.serial <= latest_cut_->serial || replica.is_revoked ||
       is_bug_planted("cut_dies_with_leader"))
     co_return;
-  const auto cut = std::make_shared<Cut>(CutState{replica.entries}, worker_context_, attempt_);
+  const auto cut = std::make_shared<Cut>(replica.entries, worker_context_, attempt_);
   cut->serial = replica.serial;
   cut->directory_mode = replica.directory_mode;
-  cut->unclosed_paths = replica.unclosed_paths;
+  cut->is_declared = true;
   for (auto [pass, results] = std::pair(replica.first_passes.begin(), results_.begin());
        pass != replica.first_passes.end() && results != results_.end(); ++pass, ++results) {
     cut->results->passes[get_results_name(*results)].first_pass = *pass;
     results->retain_precopies(checkpoint_, *pass);
   }
-  for (auto& [path, entry] : cut->entries) entry.order_ns = policy_.is_marker(path) ? 1 : 0;
   co_await add_cut(cut);
 }
 
 TimePoint CheckpointCutter::get_next_round_time() const {
   if (watched_join_count_ != get_join_count(context_.environment.membership.get_view()))
     return TimePoint::min();
-  TimePoint time = requested_time_;
-  for (const auto& cut : cuts_) {
-    if (!cut->open_parts.empty()) time = std::min(time, cut->open_part_deadline);
-  }
-  return time;
+  return requested_time_;
 }
 
 void CheckpointCutter::request_round(const RequestRound& request) {
-  // Once the next generation has begun, only its marker or COMMAND's end yields a cut.
-  if (request.last_round.serial < serial_ || (request.follows_removal && !obstacle_.empty()))
-    return;
-  const Duration delay = request.follows_removal ? kRemovalDelay : Duration::zero();
-  requested_time_ = std::min(requested_time_, executor_.get_time() + delay);
+  if (request.last_round.serial < serial_) return;
+  requested_time_ = std::min(requested_time_, executor_.get_time());
   changed_.notify_all();
 }
 
-Task<Result<CheckpointScan>> CheckpointCutter::cut_current_state(bool includes_logs) {
-  includes_logs_ = includes_logs;
-  return run_round(true);
-}
-
-Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
+Task<Result<CheckpointScan>> CheckpointCutter::run_round(CutCondition accepts_state) {
   const Credit mutex = co_await round_mutex_.acquire(1);
   const View& view = context_.environment.membership.get_view();
   serial_ =
@@ -164,15 +146,11 @@ Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
   requested_time_ = TimePoint::max();
   watched_join_count_ = get_join_count(view);
   DirectoryLock lock(context_.environment, checkpoint_, serial_);
-  Result<CheckpointScan> scan = co_await cut_locked_directory(lock, cuts_any_state);
+  Result<CheckpointScan> scan = co_await cut_locked_directory(lock, accepts_state);
   finished_serial_ = serial_;
   marker_wait_duration_ = lock.get_marker_wait_duration();
   const bool has_conflict = scan.get_code() == kConflict;
-  if (!scan) obstacle_ = scan.get_error().to_string();
-  // The open parts of a cut cannot be examined either.
-  for (const auto& cut : cuts_) {
-    if (!scan && !has_conflict) cut->open_part_deadline = TimePoint::max();
-  }
+  if (!scan && !has_conflict) warn("scan", "cannot commit: " + scan.get_error().to_string());
   if (has_conflict) watched_join_count_ = 0;
   co_await lock.release_lock(scan           ? Outcome::kComplete
                              : has_conflict ? Outcome::kRepeat
@@ -182,75 +160,84 @@ Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
   co_return scan;
 }
 
-Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLock& lock,
-                                                                    bool cuts_any_state) {
-  const bool has_succeeded =
-      cuts_any_state && context_.get_phase() == DrainPhase::kCommandSucceeded;
+Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(
+    DirectoryLock& lock, const CutCondition& accepts_state) {
   std::vector<std::string> result_paths;
   for (const ResultDrain& results : results_) {
-    if (has_declared_marker()) result_paths.push_back(results.get_transfer().store_path);
+    if (is_declared_only()) result_paths.push_back(results.get_transfer().store_path);
   }
   CO_ASSIGN_OR_RETURN(const std::vector<CutTrigger> triggers,
-                      co_await lock.acquire_lock(std::move(result_paths)));
-  CO_ASSIGN_OR_RETURN(CheckpointScan scan, co_await lock.scan_directory(
-                                               [&](const CheckpointScan& scan) {
-                                                 return list_inodes(scan, cuts_any_state);
-                                               },
-                                               has_succeeded ? &committed_ : nullptr));
-  if (!has_declared_marker() && !cuts_any_state) co_return scan;
-  if (has_declared_marker()) CO_RETURN_IF_ERROR(charge_.set_bytes(scan.estimate_memory_bytes()));
+                      co_await lock.acquire_lock(std::move(result_paths), has_declarations_));
+  const bool has_declaration =
+      std::ranges::count(triggers, CutTrigger::Kind::kDeclaration, &CutTrigger::kind) != 0;
+  // All nodes learn of the first declaration before it returns.
+  if (has_declaration && !std::exchange(has_declarations_, true)) co_return Error{kConflict};
+  CO_ASSIGN_OR_RETURN(CheckpointScan scan, co_await lock.scan_directory(std::bind_front(
+                                               &CheckpointCutter::list_inodes, this)));
+  CO_RETURN_IF_ERROR(charge_.set_bytes(scan.estimate_memory_bytes()));
   is_confirming_ = true;
-  const Status confirmation = co_await lock.confirm_lock();
+  const Result<std::vector<FileId>> unwritten_files = co_await lock.confirm_lock();
   is_confirming_ = false;
-  CO_RETURN_IF_ERROR(confirmation);
-  latest_cut_->check_membership();
-  const MarkerPolicy::Round round{
-      scan, triggers, *latest_cut_, committed_, executor_.get_time(), context_.has_command_ended()};
-  for (const auto& cut : cuts_) {
-    policy_.resolve_open_files(*cut, round);
-    cut->files.update_entries(cut->entries);
-  }
-  const Result<std::shared_ptr<Cut>> chosen = choose_cut(round, has_succeeded);
-  obstacle_ = chosen ? "" : chosen.get_error().to_string();
-  if (chosen) {
-    const std::shared_ptr<Cut>& cut = *chosen;
-    cut->has_protection = true;
-    cut->serial = serial_;
-    if (cut->results != latest_cut_->results) cut->results->serial = serial_;
-    cut->directory_mode = scan.directory_mode;
-    cut->unclosed_paths = scan.list_unclosed_paths();
-    co_await add_cut(cut);
-  }
+  CO_RETURN_IF_ERROR(unwritten_files);
+  complete_entries(scan, {unwritten_files->begin(), unwritten_files->end()}, triggers);
+  const Result<bool> has_marker = markers_.match_triggers(scan, triggers, latest_cut_->entries);
+  const bool is_declared = has_declaration || (has_marker && *has_marker);
+  if (!is_declared && !has_marker) warn("marker", has_marker.get_error().to_string());
+  if (!is_declared && !(accepts_state && accepts_state(scan))) co_return scan;
+  const auto cut = std::make_shared<Cut>(scan.entries, worker_context_, attempt_);
+  cut->has_protection = true;
+  cut->is_declared = is_declared;
+  cut->serial = cut->results->serial = serial_;
+  cut->directory_mode = scan.directory_mode;
+  co_await add_cut(cut);
   release_superseded_cuts();
-  const std::shared_ptr<Cut> ready = find_ready_cut();
-  if (ready && has_declared_marker() && !std::exchange(ready->is_replicated, true) &&
-      ready->entries != committed_) {
-    CutReplica replica{ready->serial, ready->directory_mode, ready->entries,
-                       list_first_passes(results_, ready->results->passes), ready->unclosed_paths};
+  // A successor repeats an undeclared cut.
+  if (is_declared && cut->entries != committed_) {
+    CutReplica replica{cut->serial, cut->directory_mode, cut->entries,
+                       list_first_passes(results_, cut->results->passes)};
     co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica));
   }
   co_return scan;
 }
 
-std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& scan,
-                                                        bool cuts_any_state) const {
+/// Adds what only the round knows to `SnapshotEntry::is_unclosed` and `unsynced_serial`.
+void CheckpointCutter::complete_entries(CheckpointScan& scan, std::set<FileId> unwritten_files,
+                                        const std::vector<CutTrigger>& triggers) const {
+  if (unwritten_files.contains(FileId())) unwritten_files = scan.writable_files;
+  for (const CutTrigger& trigger : triggers) {
+    // `touch` completes its marker before it closes it.
+    if (trigger.kind == CutTrigger::Kind::kMarker) unwritten_files.erase(trigger.file);
+  }
+  if (is_bug_planted("cut_ignores_unwritten_files")) unwritten_files.clear();
+  for (auto& [path, entry] : scan.entries) {
+    const FileId file = entry.contents.file;
+    entry.is_unclosed |= unwritten_files.contains(file) && !checkpoint_.allows_unclosed(path);
+    if (entry.unsynced_serial == 0) continue;
+    const auto earlier = latest_cut_->entries.find(path);
+    const bool is_unchanged =
+        earlier != latest_cut_->entries.end() && earlier->second.unsynced_serial != 0 &&
+        earlier->second.has_same_attributes(entry) && latest_cut_->is_protected(file);
+    entry.unsynced_serial = is_unchanged ? earlier->second.unsynced_serial : serial_;
+  }
+}
+
+std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& scan) const {
   std::map<FileId, WatchedInode> inodes;
   uint32_t depth = 0;
   for (const FileId directory : scan.path_directories) inodes[directory].depth = depth++;
-  for (const auto& [path, entry] : scan.get_all_entries()) {
+  for (const auto& [path, entry] : scan.entries) {
     WatchedInode& inode = inodes[entry.contents.file];
     if (entry.type == EntryType::kDirectory) {
       inode.depth = depth - 1;
       continue;
     }
-    inode.is_marker = inode.is_marker || policy_.is_marker(path);
-    inode.is_awaited = scan.unsynced.contains(path) || scan.unwritten_paths.contains(path);
-    if (has_declared_marker() || cuts_any_state) inode.protected_size = entry.contents.size;
+    inode.is_marker = inode.is_marker || checkpoint_.marker.is_excluded(path, false);
+    inode.is_unsynced = entry.unsynced_serial != 0;
+    inode.protected_size = entry.contents.size;
   }
   std::vector<std::shared_ptr<Cut>> cuts = cuts_;
-  if (has_declared_marker()) cuts.push_back(latest_cut_);
+  cuts.push_back(latest_cut_);
   for (const auto& cut : cuts) {
-    for (const FileId file : cut->empty_markers) inodes[file].is_awaited = true;
     for (const auto& [path, entry] : cut->entries) {
       if (entry.type != EntryType::kRegular || !cut->is_protected(entry.contents.file)) continue;
       uint64_t& size = inodes[entry.contents.file].protected_size;
@@ -263,64 +250,7 @@ std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& sc
   return list;
 }
 
-Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Round& round,
-                                                          bool has_succeeded) {
-  const auto make_cut = [this](Result<CutState> state) -> Result<std::shared_ptr<Cut>> {
-    RETURN_IF_ERROR(state);
-    return std::make_shared<Cut>(*std::move(state), worker_context_, attempt_);
-  };
-  if (!has_declared_marker()) {
-    CutState state{round.scan.select_extended_files(committed_)};
-    if (!includes_logs_)
-      std::erase_if(state.entries,
-                    [this](const auto& item) { return committed_.contains(item.first); });
-    for (const CutTrigger& trigger : round.triggers) {
-      if (trigger.kind != CutTrigger::Kind::kOverwrite) continue;
-      std::erase_if(state.entries, [&](const auto& item) {
-        return trigger.file == FileId() || trigger.file == item.second.contents.file;
-      });
-    }
-    state.entries = round.scan.make_snapshot(committed_, state.entries);
-    return make_cut(std::move(state));
-  }
-  if (has_succeeded) return make_cut(policy_.cut_after_success(round));
-  ASSIGN_OR_RETURN(std::optional<CutState> cut, policy_.cut_at_marker(round));
-  if (cut) return make_cut(*std::move(cut));
-  if (latest_cut_->results->state == ResultState::kLost)
-    return Error{kFileNotClosed, std::string(kLostResultMessage)};
-  ASSIGN_OR_RETURN(std::shared_ptr<Cut> amended, make_cut(policy_.amend_cut(round)));
-  amended->results = latest_cut_->results;
-  const uint64_t serial =
-      amended->results->serial != 0 ? amended->results->serial : latest_cut_->serial;
-  for (const auto& [path, entry] : amended->retained_files)
-    retained_files_.try_emplace(path, entry, serial);
-  return amended;
-}
-
-void CheckpointCutter::set_committed(Snapshot entries) {
-  committed_ = std::move(entries);
-  std::erase_if(retained_files_, [this](const auto& item) {
-    const auto found = committed_.find(item.first);
-    return found == committed_.end() || found->second != item.second.first;
-  });
-}
-
-std::vector<std::string> CheckpointCutter::list_removable_paths(uint64_t committed_serial) const {
-  const std::shared_ptr<Cut> ready = find_ready_cut();
-  std::vector<std::string> paths;
-  for (const auto& [path, file] : retained_files_) {
-    if (file.second <= committed_serial && ready && !ready->entries.contains(path))
-      paths.push_back(path);
-  }
-  return paths;
-}
-
 Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
-  // A marker may need a retained file that a restart has restored.
-  std::erase_if(retained_files_, [&](const auto& item) {
-    const auto found = cut->entries.find(item.first);
-    return found != cut->entries.end() && !found->second.is_retained;
-  });
   Snapshot files = cut->entries;
   std::erase_if(files, [this](const auto& item) {
     const auto committed = committed_.find(item.first);
@@ -341,31 +271,38 @@ Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
   cuts_.push_back(latest_cut_ = std::move(cut));
 }
 
-std::shared_ptr<Cut> CheckpointCutter::find_ready_cut() const {
-  const auto found =
-      std::find_if(cuts_.rbegin(), cuts_.rend(), [](const auto& cut) { return cut->is_ready(); });
-  return found == cuts_.rend() ? nullptr : *found;
+std::shared_ptr<Cut> CheckpointCutter::find_next_cut() {
+  release_superseded_cuts();
+  return cuts_.empty() ? nullptr : cuts_.front();
+}
+
+bool CheckpointCutter::extends_commit(const std::string& path, const SnapshotEntry& entry) const {
+  const auto committed = committed_.find(path);
+  const auto latest = latest_cut_->entries.find(path);
+  return !entry.is_unclosed && committed != committed_.end() &&
+         latest != latest_cut_->entries.end() && committed->second == latest->second &&
+         committed->second.contents.file == entry.contents.file &&
+         latest_cut_->is_protected(entry.contents.file);
 }
 
 bool CheckpointCutter::has_intact_successor(const Cut& cut) const {
-  const std::shared_ptr<Cut> ready = find_ready_cut();
-  return ready && ready.get() != &cut && ready->is_intact;
+  return std::ranges::any_of(cuts_, [&](const auto& later) {
+    return later->serial > cut.serial && later->is_intact && (later->is_clean || !cut.is_clean);
+  });
 }
 
 Task<> CheckpointCutter::wait_for_round(Duration timeout) {
   co_await changed_.wait(executor_.get_time() + timeout);
 }
 
-/// Of the cuts that wait for open files, the oldest stays too: workers with markers of their own
-/// may have a part open at every marker.
+/// The latest cut and the latest clean one stay.
 void CheckpointCutter::release_superseded_cuts() {
-  const std::shared_ptr<Cut> ready = find_ready_cut();
-  bool has_waiting_cut = false;
-  for (const auto& cut : std::vector(cuts_)) {
-    if (cut->is_in_use || cut == ready) continue;
-    const bool is_waiting = !cut->is_void && (!ready || cut->serial > ready->serial);
-    if (is_waiting && (!std::exchange(has_waiting_cut, true) || cut == latest_cut_)) continue;
-    release_cut(cut);
+  bool has_later_clean_cut = false;
+  for (const auto& cut : std::vector(cuts_.rbegin(), cuts_.rend())) {
+    const bool is_lost = cut->results->state == ResultState::kLost;
+    const bool is_needed = cut == cuts_.back() || (cut->is_clean && !has_later_clean_cut);
+    has_later_clean_cut |= cut->is_clean && !is_lost;
+    if (!cut->is_in_use && (is_lost || !is_needed)) release_cut(cut);
   }
 }
 
@@ -401,7 +338,7 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
   std::vector<std::shared_ptr<MarkedResults>> covered;
   if (marked) covered.push_back(marked);
   for (const auto& cut : cuts_) covered.push_back(cut->results);
-  uint64_t covered_serial = latest_cut_->serial;
+  const uint64_t covered_serial = latest_cut_->serial;
   for (ResultDrain& results : results_) {
     results.begin_commit(checkpoint_);
     Result<CommittedResults> saved = co_await results.save_closed_files();
@@ -410,11 +347,6 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
     CO_RETURN_IF_ERROR(saved);
     next.results[get_results_name(results)] = *saved;
   }
-  // The cuts that have amended a covered one meanwhile share its results.
-  for (const auto& cut : cuts_) {
-    if (std::ranges::count(covered, cut->results) != 0)
-      covered_serial = std::max(covered_serial, cut->serial);
-  }
   std::erase_if(covered, [](const auto& item) { return item->state != ResultState::kUnsaved; });
   for (const auto& results : covered) {
     for (const auto& [name, saved] : next.results) {
@@ -422,7 +354,7 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
       pass = std::min(pass, saved.first_pass);
     }
   }
-  if (has_declared_marker() && !covered.empty() && !results_.empty()) {
+  if (is_declared_only() && !covered.empty() && !results_.empty()) {
     ReplicateSavedResults request{{checkpoint_.store_path, covered_serial},
                                   list_first_passes(results_, next.results)};
     CO_RETURN_IF_ERROR(
@@ -445,10 +377,6 @@ bool CheckpointCutter::preserve_results(const PreserveResults& request) {
     return marked.state == ResultState::kUnsaved && marked.serial <= serial &&
            (marked.serial == 0 || marked.serial > request.creation_serial);
   };
-  // A released cut could still be amended.
-  if (is_needed(*latest_cut_->results) &&
-      std::ranges::count(cuts_, latest_cut_->results, &Cut::results) == 0)
-    latest_cut_->results->state = ResultState::kLost;
   bool is_preserved = serial <= finished_serial_;
   for (const auto& cut : std::vector(cuts_)) {
     MarkedResults& marked = *cut->results;
@@ -485,18 +413,17 @@ void CheckpointCutter::abandon_results(MarkedResults& marked, std::string_view c
   marked.state = ResultState::kLost;
   for (const auto& cut : cuts_) {
     if (cut->results.get() != &marked) continue;
-    cut->is_void = true;
     ++revocation_count_;
     tasks_.spawn(revoke_cut(cut->serial));
   }
   release_superseded_cuts();
-  context_.add_message("skipped " + checkpoint_.archive_directory, kWarningInterval,
-                       fmt::format("checkpoint {:?}: a generation is skipped: {}: {}",
-                                   checkpoint_.store_path, kLostResultMessage, cause));
+  warn("skipped", fmt::format("a generation is skipped: {}: {}", kLostResultMessage, cause));
 }
 
-void CheckpointCutter::record_change(const AnnounceChange& change) {
-  change_order_.record_change(change.inode, change.name, executor_.get_time());
+void warn_about_checkpoint(DrainContext& context, const Transfer& checkpoint,
+                           std::string_view topic, std::string_view text) {
+  context.add_message(fmt::format("{} {}", topic, checkpoint.archive_directory), kWarningInterval,
+                      fmt::format("checkpoint {:?}: {}", checkpoint.store_path, text));
 }
 
 }  // namespace mayfly::staging

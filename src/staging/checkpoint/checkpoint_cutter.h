@@ -3,43 +3,48 @@
 #include <list>
 
 #include "base/task_group.h"
-#include "staging/checkpoint/change_order.h"
 #include "staging/checkpoint/directory_lock.h"
 #include "staging/checkpoint/held_files.h"
-#include "staging/checkpoint/marker_policy.h"
+#include "staging/checkpoint/marker_matcher.h"
 #include "staging/job/drain_context.h"
 #include "staging/precopy/result_drain.h"
 
 namespace mayfly::staging {
 
-/// The results that were closed before a marker. The cuts that amend its cut share them.
+/// The results that were closed before a cut.
 struct MarkedResults {
   enum class State : uint8_t { kUnsaved, kSaved, kLost };
 
   State state = State::kUnsaved;
-  uint64_t serial = 0;  ///< Of the marker's round, or 0 if an earlier leader ran that.
-  std::optional<TimePoint> deadline;               ///< Until when removals wait, once one does.
+  uint64_t serial = 0;                ///< Of the cut's round, or 0 if an earlier leader ran that.
+  std::optional<TimePoint> deadline;  ///< Until when removals wait, once one does.
   std::map<std::string, CommittedResults> passes;  ///< See `Manifest::results`.
 };
 
 /// A cut with the files that the last commit lacks.
-struct Cut : CutState {
-  Cut(CutState state, WorkerContext& context, Attempt& attempt);
+struct Cut {
+  Cut(Snapshot entries, WorkerContext& context, Attempt& attempt);
 
-  /// Ends the protection if a node has joined since the cut.
-  void check_membership();
+  /// Returns whether `file` is known to begin with the bytes that it has in the cut. A node that
+  /// has joined since the cut would not ask before an overwrite.
+  bool is_protected(FileId file) const {
+    return has_protection && join_count == get_join_count(membership.get_view()) &&
+           !overwritten_files.contains(file);
+  }
 
+  const Snapshot entries;
+  const bool is_clean = staging::is_clean(entries);
   const Membership& membership;
   const uint64_t join_count = get_join_count(membership.get_view());
   HeldFiles files;
   uint64_t serial = 0;  ///< Of its round.
   std::optional<uint32_t> directory_mode;
-  /// The files that were open or had a dead writer, which `entries` may lack.
-  std::set<std::string> unclosed_paths;
+  std::set<FileId> overwritten_files;
   std::set<FileId> cloning_files;
   std::shared_ptr<MarkedResults> results = std::make_shared<MarkedResults>();
-  bool is_in_use = false;  ///< It is being committed, so a later cut does not release it.
-  bool is_replicated = false;
+  bool is_declared = false;     ///< By a marker or `mayfly checkpoint`.
+  bool has_protection = false;  ///< Every node asks before it overwrites a file.
+  bool is_in_use = false;       ///< It is being committed, so a later cut does not release it.
   bool is_intact = true;  ///< Its files are held, and none has been overwritten without a clone.
 };
 
@@ -47,6 +52,9 @@ struct Cut : CutState {
 /// cuts readable until they are committed or superseded. It never waits for the archive.
 class CheckpointCutter final : public CutListener {
  public:
+  /// Decides whether a state that the program has not declared becomes a cut.
+  using CutCondition = std::function<bool(const CheckpointScan&)>;
+
   /// The references must outlive the cutter.
   CheckpointCutter(DrainContext& context, const Transfer& checkpoint, const Manifest& committed,
                    std::list<ResultDrain>& results);
@@ -58,27 +66,36 @@ class CheckpointCutter final : public CutListener {
   /// Returns whether all nodes watch the directory.
   bool has_started() const { return has_started_; }
 
-  ChangeOrder& get_change_order() { return change_order_; }
   const Snapshot& get_committed() const { return committed_; }
-  void set_committed(Snapshot entries);
+  void set_committed(Snapshot entries) { committed_ = std::move(entries); }
 
-  /// Returns the `CutState::retained_files` that the committed cut `committed_serial` supersedes,
-  /// and that the next cut lacks.
-  std::vector<std::string> list_removable_paths(uint64_t committed_serial) const;
+  /// Returns the entries of the latest uncommitted cut, or else of the last commit.
+  const Snapshot& get_latest_entries() const {
+    return cuts_.empty() ? committed_ : cuts_.back()->entries;
+  }
 
-  /// Returns why the latest round has yielded no cut, or "".
-  const std::string& get_obstacle() const { return obstacle_; }
+  uint64_t get_latest_serial() const { return latest_cut_->serial; }
 
-  /// Runs a round that cuts the current state: without declared markers in any case, and otherwise
-  /// if the `MarkerPolicy` allows it. Returns that state. Without declared markers, an unsynced
-  /// file keeps its committed version, unless it has only been appended to and `includes_logs` is
-  /// set.
-  Task<Result<CheckpointScan>> cut_current_state(bool includes_logs = false);
+  /// Returns whether the closed `entry` is known to begin with the committed bytes of `path`.
+  bool extends_commit(const std::string& path, const SnapshotEntry& entry) const;
 
-  /// Returns the latest cut that may be committed, or null.
-  std::shared_ptr<Cut> find_ready_cut() const;
+  /// See `Manifest::has_declarations`.
+  bool has_declarations() const { return has_declarations_; }
 
-  /// Returns whether that cut follows `cut`, and all its uncommitted files can still be read.
+  /// Returns whether the program chooses the instants.
+  bool is_declared_only() const {
+    return has_declarations_ || !checkpoint_.marker.rules.empty() ||
+           checkpoint_.checkpoint_interval_ns == 0;
+  }
+
+  /// Runs a round, and returns the state that it has found. That becomes a cut if the program has
+  /// declared it, or if `accepts_state` is set and returns true.
+  Task<Result<CheckpointScan>> run_round(CutCondition accepts_state);
+
+  /// Returns the cut that is to be committed next, or null.
+  std::shared_ptr<Cut> find_next_cut();
+
+  /// Returns whether a later cut can replace `cut`, and all its uncommitted files are readable.
   bool has_intact_successor(const Cut& cut) const;
   Task<> wait_for_round(Duration timeout);
 
@@ -92,16 +109,16 @@ class CheckpointCutter final : public CutListener {
   void request_round(const RequestRound& request) override;
   bool preserve_file(FileId file) override;
   bool preserve_results(const PreserveResults& request) override;
-  void record_change(const AnnounceChange& change) override;
 
  private:
-  bool has_declared_marker() const { return !checkpoint_.marker.rules.empty(); }
   Task<> adopt_replica();
   TimePoint get_next_round_time() const;
-  Task<Result<CheckpointScan>> run_round(bool cuts_any_state);
-  Task<Result<CheckpointScan>> cut_locked_directory(DirectoryLock& lock, bool cuts_any_state);
-  std::vector<WatchedInode> list_inodes(const CheckpointScan& scan, bool cuts_any_state) const;
-  Result<std::shared_ptr<Cut>> choose_cut(const MarkerPolicy::Round& round, bool has_succeeded);
+  Task<Result<CheckpointScan>> cut_locked_directory(DirectoryLock& lock,
+                                                    const CutCondition& accepts_state);
+  std::vector<WatchedInode> list_inodes(const CheckpointScan& scan) const;
+  void complete_entries(CheckpointScan& scan, std::set<FileId> unwritten_files,
+                        const std::vector<CutTrigger>& triggers) const;
+  void warn(std::string_view topic, std::string_view text);
   Task<Status> save_before_removal(std::shared_ptr<MarkedResults> marked);
   void abandon_results(MarkedResults& marked, std::string_view cause);
   Task<Status> revoke_cut(uint64_t serial);
@@ -116,13 +133,8 @@ class CheckpointCutter final : public CutListener {
   Executor& executor_ = context_.environment.executor;
   Attempt attempt_;
   MemoryCharge charge_{context_.environment};
-  MarkerPolicy policy_{checkpoint_.marker};
-  ChangeOrder change_order_{
-      worker_context_.watches.get_watch(checkpoint_.store_path).get_recent_changes(),
-      executor_.get_time()};
+  MarkerMatcher markers_{checkpoint_};
   Snapshot committed_;
-  /// By path, with the serial of the cut that has superseded each.
-  std::map<std::string, std::pair<SnapshotEntry, uint64_t>> retained_files_;
   std::vector<std::shared_ptr<Cut>> cuts_;  ///< The uncommitted ones, oldest first.
   std::shared_ptr<Cut> latest_cut_;         ///< Also if it has been committed.
   TaskGroup tasks_{executor_};
@@ -134,11 +146,14 @@ class CheckpointCutter final : public CutListener {
   TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
   Duration marker_wait_duration_{};              ///< Of the latest round.
   size_t revocation_count_ = 0;  ///< Removals wait for the running `revoke_cut` calls.
-  std::string obstacle_;
+  bool has_declarations_ = false;
   bool is_confirming_ = false;  ///< A cut has been scanned, and is not among `cuts_` yet.
-  bool includes_logs_ = false;  ///< Of the running `cut_current_state`.
   bool has_started_ = false;
   bool is_stopped_ = false;
 };
+
+/// Shows `text`, unless `checkpoint` has recently had a message about `topic`.
+void warn_about_checkpoint(DrainContext& context, const Transfer& checkpoint,
+                           std::string_view topic, std::string_view text);
 
 }  // namespace mayfly::staging

@@ -2,34 +2,42 @@
 
 #include <sys/stat.h>
 
+#include "base/planted_bug.h"
 #include "base/task_group.h"
 
 namespace mayfly::staging {
 namespace {
 
-constexpr Duration kMinScanDelay = 20ms;
-constexpr Duration kMaxIdleScanDelay = 1s;
-constexpr Duration kMaxScanDelay = 10s;
+constexpr Duration kPollInterval = 40ms;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 10s;
-constexpr Duration kObstacleWarningDelay = 60s;
+constexpr Duration kUndeclaredCheckInterval = 60s;
 constexpr Duration kCommitMessageInterval = 60s;
 /// Before and after COMMAND, a failure other than an archive fault ends the drain at this count.
 constexpr size_t kMaxFailureCount = 3;
-/// After COMMAND's end, its last processes get this many scans to close their files.
-constexpr size_t kMaxFinalScanCount = 40;
+/// After COMMAND's end, its last processes get this long to close their files.
+constexpr Duration kFinalCloseTimeout = 2s;
 constexpr size_t kMaxUncommittedPathCount = 64;
 constexpr size_t kMaxWarningPathCount = 64;
+
+/// Returns the files of `entries` that `committed` lacks, or has in another version.
+std::vector<std::string> list_changed_files(const Snapshot& entries, const Snapshot& committed) {
+  std::vector<std::string> paths;
+  for (const auto& [path, entry] : entries) {
+    const auto found = committed.find(path);
+    if (entry.type != EntryType::kDirectory && (found == committed.end() || found->second != entry))
+      paths.push_back(path);
+  }
+  return paths;
+}
 
 }  // namespace
 
 void CheckpointDrain::warn(std::string_view topic, std::string_view text) {
-  context_.add_message(fmt::format("{} {}", topic, checkpoint_.archive_directory), kWarningInterval,
-                       fmt::format("checkpoint {:?}: {}", checkpoint_.store_path, text));
+  warn_about_checkpoint(context_, checkpoint_, topic, text);
 }
 
 Task<Status> CheckpointDrain::run_generations() {
-  background_tasks_.spawn(scan_repeatedly());
   const JobBody body = [this](Attempt& attempt) -> Task<Result<Totals>> {
     CO_RETURN_IF_ERROR(co_await commit_repeatedly(attempt));
     co_return Totals();
@@ -65,187 +73,156 @@ Task<Status> CheckpointDrain::run_generations() {
   co_return co_await background_tasks_.join();
 }
 
-Task<Status> CheckpointDrain::scan_repeatedly() {
-  Executor& executor = context_.environment.executor;
-  while (context_.is_active() && !is_finished_) {
+Task<Status> CheckpointDrain::watch_directory() {
+  const Executor& executor = context_.environment.executor;
+  TimePoint check_time = executor.get_time();
+  for (TimePoint scan_time = check_time;
+       context_.is_active() && !is_finished_ && !context_.has_command_ended();) {
     const TimePoint start_time = executor.get_time();
-    const DrainPhase phase = context_.get_phase();
-    if (policy_) {
-      scan_status_ = co_await scan_once();
-      if (phase >= DrainPhase::kCommandFailed) ++final_scan_count_;
-      scanned_.notify_all();
+    if (cutter_->is_declared_only() && start_time - check_time > kUndeclaredCheckInterval) {
+      check_time = start_time;
+      co_await warn_about_undeclared_changes();
+    } else if (!cutter_->is_declared_only() && start_time >= scan_time) {
+      const Status status = co_await cut_if_due();
+      if (!status && status.get_code() != kConflict)
+        warn("scan", "cannot commit: " + status.get_error().to_string());
+      const TimePoint now = executor.get_time();
+      scan_time = now + schedule_.get_scan_delay(now - start_time, now);
     }
-    const TimePoint deadline =
-        executor.get_time() + get_scan_delay(executor.get_time() - start_time);
-    const bool is_awaited = context_.has_command_ended() && policy_ && final_scan_count_ < 2;
-    while (!is_awaited && !is_finished_ && context_.get_phase() == phase &&
-           co_await context_.changed.wait(deadline)) {
-    }
+    co_await context_.sleep_within_phase(InstantSchedule::kMinScanDelay);
   }
-  scanned_.notify_all();
   co_return {};
 }
 
-Task<Status> CheckpointDrain::scan_once() {
-  const TimePoint start_time = context_.environment.executor.get_time();
-  // The final commit must not change how the later scans classify its files.
-  if (context_.get_phase() == DrainPhase::kCommandSucceeded && !committed_at_success_)
-    committed_at_success_ = cutter_->get_committed();
+Task<Status> CheckpointDrain::cut_if_due() {
+  const Executor& executor = context_.environment.executor;
   Result<CheckpointScan> scan =
-      co_await scan_checkpoint(context_.environment.file_system, checkpoint_,
-                               committed_at_success_ ? &*committed_at_success_ : nullptr);
-  Status status = scan ? charge_.set_bytes(scan->estimate_memory_bytes()) : scan.get_error();
-  const TimePoint now = context_.environment.executor.get_time();
-  const bool had_obstacle = policy_->get_obstacle().has_value();
-  if (status) {
-    cutter_->get_change_order().order_scan(*scan, start_time);
-    policy_->add_scan(*std::move(scan), now);
+      co_await scan_checkpoint(context_.environment.file_system, checkpoint_);
+  if (scan) {
+    CO_RETURN_IF_ERROR(charge_.set_bytes(scan->estimate_memory_bytes()));
+    schedule_.add_scan(std::move(scan->entries), cutter_->get_latest_entries(),
+                       executor.get_time());
   } else {
-    policy_->add_failed_scan(status.get_code() == kConflict ? "it keeps changing"
-                                                            : status.get_error().to_string());
+    schedule_.add_failed_scan(executor.get_time());
   }
-  const std::optional<std::string>& obstacle = policy_->get_obstacle();
-  if (!policy_->is_stable()) last_change_time_ = now;
-  if (!policy_->is_stable() || had_obstacle != obstacle.has_value()) ++state_count_;
-  if (!obstacle) last_acceptance_time_ = now;
-  if (now - last_acceptance_time_ > kObstacleWarningDelay) warn_about_obstacle(*obstacle);
-  co_return status;
+  if (schedule_.is_round_due(executor.get_time())) {
+    scan = co_await cutter_->run_round([&](const CheckpointScan& locked) {
+      return schedule_.accept_state(locked.entries, cutter_->get_latest_entries(),
+                                    executor.get_time()) &&
+             !cutter_->is_declared_only();
+    });
+    if (!scan && scan.get_code() != kConflict) schedule_.add_failed_round(executor.get_time());
+  }
+  co_return scan ? Status() : scan.get_error();
 }
 
-void CheckpointDrain::warn_about_obstacle(std::string_view obstacle) {
-  const Duration duration = context_.environment.executor.get_time() - last_acceptance_time_;
-  warn("obstacle", fmt::format("not committed for {} s: {}", duration / 1s, obstacle));
+Task<> CheckpointDrain::warn_about_undeclared_changes() {
+  const uint64_t serial = cutter_->get_latest_serial();
+  if (std::exchange(checked_serial_, serial) != serial) co_return;
+  const Result<CheckpointScan> scan =
+      co_await scan_checkpoint(context_.environment.file_system, checkpoint_);
+  if (!scan || cutter_->get_latest_serial() != serial) co_return;
+  const Snapshot& latest = cutter_->get_latest_entries();
+  for (const std::string& path : list_changed_files(scan->entries, latest)) {
+    const auto found = latest.find(path);
+    if (found != latest.end() && found->second.has_same_attributes(scan->entries.at(path)))
+      continue;
+    warn("obstacle", fmt::format("not committed for over {} s: {}", kUndeclaredCheckInterval / 1s,
+                                 describe_undeclared_change(path)));
+    break;
+  }
 }
 
-/// A change is followed closely, so that the pause after a marker is not missed.
-Duration CheckpointDrain::get_scan_delay(Duration scan_duration) const {
-  const Duration idle_time = context_.environment.executor.get_time() - last_change_time_;
-  if (context_.has_command_ended()) return 2 * kMinScanDelay;
-  // The first generation shows the marker, and an empty directory costs little.
-  if (!policy_ || policy_->get_scan().synced.empty())
-    return std::clamp(4 * scan_duration, kMinScanDelay, kMaxIdleScanDelay);
-  const int factor = idle_time < 10 * scan_duration + 1s ? 1 : 20;
-  return std::clamp(std::max(factor * scan_duration, std::min(idle_time / 16, kMaxIdleScanDelay)),
-                    kMinScanDelay, kMaxScanDelay);
+std::string CheckpointDrain::describe_undeclared_change(const std::string& path) const {
+  return fmt::format(
+      "no {} has followed the change of {:?}",
+      checkpoint_.marker.rules.empty() ? "`mayfly checkpoint`" : "--checkpoint-marker", path);
 }
 
 Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
-  CheckpointWriter writer(context_.worker.get_context(), attempt, clones_files_);
+  CheckpointWriter writer(context_.worker.get_context(), attempt);
   const bool is_restored = context_.get_phase() == DrainPhase::kRestored;
   const LockOwner owner{context_.plan.drain_id, context_.plan.scheduler_job_id};
   CO_ASSIGN_OR_RETURN(const std::optional<Manifest> previous,
                       co_await writer.take_over(owner, is_restored));
-  const bool is_archive_full = std::exchange(is_archive_full_, false);
-  if (is_archive_full) CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
+  if (std::exchange(is_archive_full_, false)) {
+    CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
+    writer.skip_previous_commit();
+  }
   if (!previous || previous->owner != context_.plan.drain_id) {
     CO_RETURN_IF_ERROR(co_await begin_manifest(attempt, writer, previous));
   }
   const Manifest& committed = writer.get_committed();
   if (!cutter_) {
-    if (checkpoint_.marker.rules.empty())
-      policy_.emplace(committed.entries, committed.marker_pattern, committed.is_marker_confirmed);
     background_tasks_.spawn(
         cutter_.emplace(context_, checkpoint_, committed, results_).run_rounds());
-    last_change_time_ = last_acceptance_time_ = context_.environment.executor.get_time();
+    checked_serial_ = committed.cut_serial;
+    background_tasks_.spawn(watch_directory());
     error_.clear();
     context_.changed.notify_all();
   }
   record_commit(committed);
-  if (policy_) {
-    CO_RETURN_IF_ERROR(co_await commit_inferred_states(attempt, writer));
-    while (context_.is_active() && !std::ranges::all_of(results_, &ResultDrain::has_run_last_pass))
-      co_await context_.sleep_within_phase(kMinScanDelay);
-    CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
-  } else {
-    if (is_archive_full) CO_RETURN_IF_ERROR(co_await commit_removals(writer));
-    CO_RETURN_IF_ERROR(co_await commit_marked_states(attempt, writer));
-  }
+  CO_RETURN_IF_ERROR(co_await commit_running_cuts(attempt, writer));
+  CO_RETURN_IF_ERROR(co_await commit_final_state(attempt, writer));
+  while (context_.is_active() && !std::ranges::all_of(results_, &ResultDrain::has_run_last_pass))
+    co_await context_.sleep_within_phase(kPollInterval);
+  CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
   if (context_.get_phase() == DrainPhase::kCommandSucceeded && uncommitted_paths_.empty())
     CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
   co_return co_await writer.finish_directory();
 }
 
-/// Frees the space of the files that the next commit would remove only after its copies.
-Task<Status> CheckpointDrain::commit_removals(CheckpointWriter& writer) {
-  Manifest next = writer.get_committed();
-  const std::vector<std::string> paths = cutter_->list_removable_paths(next.cut_serial);
-  if (paths.empty()) co_return {};
-  for (const std::string& path : paths) next.entries.erase(path);
-  next.copies.clear();
-  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next), nullptr));
-  cutter_->set_committed(writer.get_committed().entries);
-  co_return {};
-}
-
-Task<Status> CheckpointDrain::commit_marked_states(const Attempt& attempt,
-                                                   CheckpointWriter& writer) {
-  const Executor& executor = context_.environment.executor;
-  for (TimePoint check_time = last_acceptance_time_; !context_.has_command_ended();) {
+Task<Status> CheckpointDrain::commit_running_cuts(const Attempt& attempt,
+                                                  CheckpointWriter& writer) {
+  while (!context_.has_command_ended()) {
     CO_RETURN_IF_ERROR(attempt.check_active());
-    ++round_count_;
-    if (const std::shared_ptr<Cut> cut = cutter_->find_ready_cut()) {
+    CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
+    if (cutter_->is_declared_only() || !schedule_.awaits_quiet_state()) ++round_count_;
+    if (const std::shared_ptr<Cut> cut = cutter_->find_next_cut()) {
       const Status status = co_await commit_cut(writer, cut);
       CO_RETURN_IF_ERROR(ignore_error(status, kFileNotClosed));
-      if (status) check_time = last_acceptance_time_ = executor.get_time();
       if (status || context_.has_command_ended()) continue;
       warn("skipped", fmt::format("a generation is skipped: {}", status.get_error().to_string()));
-    } else if (executor.get_time() - check_time > kObstacleWarningDelay) {
-      check_time = executor.get_time();
-      std::ignore = co_await cutter_->cut_current_state();
-      if (!cutter_->get_obstacle().empty()) warn_about_obstacle(cutter_->get_obstacle());
     } else {
       co_await cutter_->wait_for_round(kCancellationPollInterval);
     }
   }
-  co_return co_await commit_final_cut(attempt, writer);
-}
-
-Task<Status> CheckpointDrain::commit_final_cut(const Attempt& attempt, CheckpointWriter& writer) {
-  Result<CheckpointScan> scan = co_await cutter_->cut_current_state();
-  const auto has_open_file = [&] {
-    return scan && !(scan->unsynced.empty() && scan->unwritten_paths.empty());
-  };
-  for (size_t scan_count = 1;
-       scan.get_code() == kConflict || (has_open_file() && ++scan_count < kMaxFinalScanCount);) {
-    CO_RETURN_IF_ERROR(attempt.check_active());
-    co_await sleep_for(2 * kMinScanDelay);
-    scan = co_await cutter_->cut_current_state();
-  }
-  // The last state may only amend a cut once that is committed.
-  if (const auto cut = cutter_->find_ready_cut(); cut && !cutter_->get_obstacle().empty()) {
-    CO_RETURN_IF_ERROR(co_await commit_cut(writer, cut));
-    if (scan && !has_open_file()) co_return co_await commit_final_cut(attempt, writer);
-  }
-  const std::string obstacle = cutter_->get_obstacle();
-  if (const std::shared_ptr<Cut> cut = cutter_->find_ready_cut())
-    CO_RETURN_IF_ERROR(co_await commit_cut(writer, cut));
-  if (scan && obstacle.empty()) {
-    record_final_commit(*scan);
-    co_return {};
-  }
-  warn("end", fmt::format("the last state is not committed: {}", obstacle));
-  if (scan && scan->get_all_entries().empty()) uncommitted_paths_.clear();
   co_return {};
 }
 
-Task<Status> CheckpointDrain::commit_inferred_states(Attempt& attempt, CheckpointWriter& writer) {
-  for (std::optional<uint64_t> tried_state; !context_.has_command_ended();) {
+/// A success declares its state. After a failure, an unclean state would only stop the restart.
+Task<Result<CheckpointScan>> CheckpointDrain::cut_final_state(const Attempt& attempt) {
+  const Executor& executor = context_.environment.executor;
+  const bool has_succeeded = context_.get_phase() == DrainPhase::kCommandSucceeded;
+  for (const TimePoint deadline = executor.get_time() + kFinalCloseTimeout;;) {
+    bool is_final = true;
+    Result<CheckpointScan> scan = co_await cutter_->run_round([&](const CheckpointScan& locked) {
+      if (!has_succeeded && cutter_->is_declared_only()) return false;
+      is_final = is_clean(locked.entries) || executor.get_time() >= deadline;
+      if (has_succeeded) return is_final;
+      return (is_clean(locked.entries) || is_bug_planted("failure_commits_unclosed_files")) &&
+             has_files(locked.entries);
+    });
+    if (is_final && scan.get_code() != kConflict) co_return scan;
     CO_RETURN_IF_ERROR(attempt.check_active());
-    CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
-    ++round_count_;
-    Status status;
-    if (!policy_->get_obstacle() && tried_state != state_count_) {
-      tried_state = state_count_;
-      status = co_await commit_scanned_state(attempt, writer);
-      if (status) continue;
-      tried_state.reset();
-    } else if (policy_->accepts_any_instant(context_.environment.executor.get_time())) {
-      status = co_await commit_instant(writer);
-    }
-    CO_RETURN_IF_ERROR(ignore_error(status, kFileNotClosed));
-    co_await scanned_.wait(context_.environment.executor.get_time() + kCancellationPollInterval);
+    co_await sleep_for(kPollInterval);
   }
-  co_return co_await commit_final_state(attempt, writer);
+}
+
+Task<Status> CheckpointDrain::commit_final_state(const Attempt& attempt, CheckpointWriter& writer) {
+  const Result<CheckpointScan> scan = co_await cut_final_state(attempt);
+  CO_RETURN_IF_ERROR(attempt.check_active());
+  while (const std::shared_ptr<Cut> cut = cutter_->find_next_cut()) {
+    const Status status = co_await commit_cut(writer, cut);
+    if (status.get_code() != kFileNotClosed || !cutter_->find_next_cut())
+      CO_RETURN_IF_ERROR(status);
+  }
+  if (scan) {
+    record_final_state(*scan);
+  } else {
+    warn("end", fmt::format("the last state is not committed: {}", scan.get_error().to_string()));
+  }
+  co_return {};
 }
 
 /// Removes the previous commit if a result has found the archive full since the last call.
@@ -271,16 +248,11 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
   if (context_.get_phase() == DrainPhase::kRestored) {
     CO_ASSIGN_OR_RETURN(const CheckpointScan scan,
                         co_await scan_checkpoint(context_.environment.file_system, checkpoint_));
-    CO_ASSIGN_OR_RETURN(next.entries, co_await select_archived_entries(attempt, scan.synced));
+    CO_ASSIGN_OR_RETURN(next.entries, co_await select_archived_entries(attempt, scan.entries));
     if (scan.directory_mode) next.directory_mode = scan.directory_mode;
     for (const auto& [path, entry] : next.entries) {
       if (entry.type == EntryType::kDirectory) continue;
       next.copies[path] = {entry.contents.size, entry.attributes.mtime_ns};
-    }
-    const auto is_restored = [&](const auto& item) { return next.entries.contains(item.first); };
-    if (previous && std::ranges::all_of(previous->copies, is_restored)) {
-      next.input_digest = previous->input_digest;
-      next.omitted_paths = previous->omitted_paths;
     }
     next.is_emptied = previous && previous->is_emptied && next.copies.empty();
     if (previous) CO_RETURN_IF_ERROR(compare_with_restored(*previous, scan, next));
@@ -326,14 +298,11 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
     if (restored != next.copies.end() && restored->second.size == copy.size &&
         restored->second.mtime_ns == copy.mtime_ns) {
       restored->second.checksum = copy.checksum;
-      next.entries.at(path).is_log = previous.entries.at(path).is_log;
-      next.entries.at(path).is_retained = previous.entries.at(path).is_retained;
     } else {
       changed_paths.push_back(path);
     }
   }
-  next.is_marker_confirmed = previous.is_marker_confirmed;
-  if (changed_paths.empty()) next.marker_pattern = previous.marker_pattern;
+  next.has_declarations = previous.has_declarations && !next.copies.empty();
   if (changed_paths.empty()) return {};
   warn("restore",
        fmt::format("{} of the last commit to {:?} {}, such as {:?}",
@@ -343,114 +312,67 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
   return {};
 }
 
-Snapshot CheckpointDrain::make_snapshot(const CheckpointWriter& writer) const {
-  return policy_->get_scan().make_snapshot(writer.get_committed().entries);
-}
-
-/// Commits a cut of a directory that never stands still.
-Task<Status> CheckpointDrain::commit_instant(CheckpointWriter& writer) {
-  // The scans report an error that lasts.
-  if (!co_await cutter_->cut_current_state()) co_return {};
-  policy_->accept_instant();
-  last_acceptance_time_ = context_.environment.executor.get_time();
-  const std::shared_ptr<Cut> cut = cutter_->find_ready_cut();
-  const Status status = co_await commit_cut(writer, cut);
-  cutter_->release_cut(cut);
-  co_return status;
-}
-
-/// Only a cut can copy a file while it is being written.
-Task<Status> CheckpointDrain::commit_with_open_logs(CheckpointWriter& writer) {
-  const Snapshot accepted = policy_->get_scan().synced;
-  const Result<CheckpointScan> scan = co_await cutter_->cut_current_state(true);
-  if (!scan) co_return Error{kFileNotClosed, scan.get_error().to_string()};
-  const std::shared_ptr<Cut> cut = cutter_->find_ready_cut();
-  Status status = Error{kFileNotClosed, "the checkpoint changed before its cut"};
-  if (scan->synced == accepted) status = co_await commit_cut(writer, cut);
-  cutter_->release_cut(cut);
-  co_return status;
-}
-
 Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut) {
-  const auto is_superseded = [&, checked_state = state_count_]() mutable {
-    if (!policy_) return context_.has_command_ended() && cutter_->has_intact_successor(*cut);
-    return has_new_final_state(checked_state);
-  };
-  Manifest next{
-      .directory_mode = cut->directory_mode, .cut_serial = cut->serial, .entries = cut->entries};
-  next.record_input(checkpoint_.input_digest, cut->unclosed_paths, writer.get_committed());
-  if (policy_) {
-    next.marker_pattern = policy_->get_marker_pattern();
-    next.is_marker_confirmed = policy_->is_marker_confirmed();
-  }
   cut->is_in_use = true;
-  const Status status =
-      co_await commit_snapshot(writer, std::move(next), cut->files, cut->results, is_superseded);
+  Status status;
+  if (needs_commit(*cut, writer.get_committed())) status = co_await commit_snapshot(writer, *cut);
   cut->is_in_use = false;
+  if (status) error_.clear();
   if (status || status.get_code() == kFileNotClosed) cutter_->release_cut(cut);
   co_return status;
 }
 
-Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointWriter& writer) {
-  if (!policy_->get_scan().select_extended_files(writer.get_committed().entries).empty())
-    co_return co_await commit_with_open_logs(writer);
-  Manifest next{.directory_mode = policy_->get_scan().directory_mode,
-                .marker_pattern = policy_->get_marker_pattern(),
-                .is_marker_confirmed = policy_->is_marker_confirmed(),
-                .entries = make_snapshot(writer)};
-  next.record_input(checkpoint_.input_digest, policy_->get_scan().list_unclosed_paths(),
-                    writer.get_committed());
-  const auto is_superseded = [&, checked_state = state_count_]() mutable {
-    return has_new_final_state(checked_state) && make_snapshot(writer) != next.entries;
-  };
-  HeldFiles files(context_.worker.get_context(), attempt);
-  const Status status = co_await commit_snapshot(writer, next, files, nullptr, is_superseded);
-  co_await files.release_all();
-  co_return status;
+bool CheckpointDrain::has_declarations() const {
+  return cutter_->has_declarations() && context_.get_phase() != DrainPhase::kCommandSucceeded;
 }
 
-/// After COMMAND's end, the remaining time belongs to its last state, so the commit ends early once
-/// `is_superseded` returns true.
-Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest next,
-                                              HeldFiles& files,
-                                              std::shared_ptr<MarkedResults> results,
-                                              std::function<bool()> is_superseded) {
-  const Manifest& committed = writer.get_committed();
+bool CheckpointDrain::needs_commit(const Cut& cut, const Manifest& committed) const {
   const bool has_all_results = std::ranges::all_of(
       committed.results, [](const auto& item) { return item.second.warning.empty(); });
   // COMMAND may have closed the results that the last commit lacks.
-  if (next.entries == committed.entries && (has_all_results || !context_.has_command_ended())) {
-    CO_RETURN_IF_ERROR(co_await writer.record_retained_files(next.entries));
-    error_.clear();
-    co_return {};
-  }
+  return cut.entries != committed.entries || (cut.is_declared && !results_.empty()) ||
+         (!has_all_results && context_.has_command_ended()) ||
+         list_unclosed_paths(cut.entries) != list_unclosed_paths(committed.entries) ||
+         has_declarations() != committed.has_declarations;
+}
+
+Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Cut& cut) {
+  const Manifest& committed = writer.get_committed();
   const TimePoint start_time = context_.environment.executor.get_time();
-  next.owner = committed.owner;
-  next.precopy_directories = committed.precopy_directories;
-  next.report_path = committed.report_path;
-  const auto is_directory = [](const auto& item) {
-    return item.second.type == EntryType::kDirectory;
-  };
-  next.is_emptied = (committed.is_emptied || !committed.copies.empty()) &&
-                    std::ranges::all_of(next.entries, is_directory);
+  Manifest next{
+      .owner = committed.owner,
+      .directory_mode = cut.directory_mode,
+      .has_declarations = has_declarations(),
+      .precopy_directories = committed.precopy_directories,
+      .cut_serial = cut.serial,
+      .report_path = committed.report_path,
+      .is_emptied = (committed.is_emptied || !committed.copies.empty()) && !has_files(cut.entries),
+      .entries = cut.entries};
   // The results do not wait for the copy: the program may delete them after its next generation.
   TaskGroup result_tasks(context_.environment.executor);
-  result_tasks.spawn(cutter_->save_results(std::move(results), next));
-  const Result<uint64_t> byte_count =
-      co_await writer.copy_snapshot(next.entries, files, std::move(is_superseded));
-  if (!byte_count && !files.has_protection_check()) co_await files.release_all();
+  result_tasks.spawn(cutter_->save_results(cut.results, next));
+  // After COMMAND's end, the remaining time belongs to its last state.
+  const Result<uint64_t> byte_count = co_await writer.copy_snapshot(cut.entries, cut.files, [&] {
+    return context_.has_command_ended() && cutter_->has_intact_successor(cut);
+  });
   const Status result_status = co_await result_tasks.join();
   CO_RETURN_IF_ERROR(byte_count);
   CO_RETURN_IF_ERROR(result_status);
-  std::function<void(const Error&)> on_irreversible;
-  if (policy_ && context_.get_phase() != DrainPhase::kCommandSucceeded) {
-    on_irreversible = [this](const Error& error) {
-      warn("previous", fmt::format("the previous commit is not kept: {}", error.to_string()));
-    };
+  // The last clean commit keeps its results.
+  for (auto& [name, results] : next.results) {
+    if (!cut.is_clean)
+      results.first_pass = std::min(results.first_pass, committed.find_results(name).first_pass);
   }
-  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next), std::move(on_irreversible)));
+  CO_RETURN_IF_ERROR(
+      co_await writer.commit_snapshot(std::move(next), cut.is_declared, [this](const Error& error) {
+        warn("previous", fmt::format("the previous commit is not kept: {}", error.to_string()));
+      }));
+  if (!cut.is_clean) {
+    warn(context_.has_command_ended() ? "final unclean" : "unclean",
+         fmt::format("warning: a restart from this commit needs --allow-unclosed, because {}",
+                     describe_unclosed_files(cut.entries)));
+  }
   record_commit(committed);
-  error_.clear();
   commit_duration_ = context_.environment.executor.get_time() - start_time;
   ++context_.progress_count;
   context_.add_message("commit " + checkpoint_.archive_directory,
@@ -466,55 +388,30 @@ void CheckpointDrain::record_commit(const Manifest& committed) {
   for (ResultDrain& results : results_) results.record_commit(checkpoint_, committed);
 }
 
-bool CheckpointDrain::has_final_scan() const {
-  const bool is_settled = policy_->is_stable() && policy_->get_scan().unsynced.empty();
-  return final_scan_count_ >= (is_settled ? 2 : kMaxFinalScanCount);
-}
-
-/// Returns whether COMMAND's last state may be committed, once for each `state_count_`.
-bool CheckpointDrain::has_new_final_state(uint64_t& checked_state) const {
-  return has_final_scan() && std::exchange(checked_state, state_count_) != state_count_ &&
-         !get_final_obstacle();
-}
-
-std::optional<std::string> CheckpointDrain::get_final_obstacle() const {
-  const bool has_succeeded = context_.get_phase() == DrainPhase::kCommandSucceeded;
-  return policy_->get_final_obstacle(has_succeeded ? std::nullopt
-                                                   : std::optional(context_.plan.command_ending));
-}
-
-Task<Status> CheckpointDrain::commit_final_state(Attempt& attempt, CheckpointWriter& writer) {
-  while (!has_final_scan()) {
-    if (!context_.is_active()) co_return Error{ECANCELED};
-    co_await scanned_.wait();
+void CheckpointDrain::record_final_state(const CheckpointScan& scan) {
+  const Snapshot& committed = cutter_->get_committed();
+  const std::vector<std::string> changed_paths = list_changed_files(scan.entries, committed);
+  const auto is_log = [&](const std::string& path) {
+    return checkpoint_.allows_unclosed(path) ||
+           cutter_->extends_commit(path, scan.entries.at(path));
+  };
+  // A line that follows the last marker must not replace an exit code that requeues the job.
+  if (!changed_paths.empty() && changed_paths.size() <= kMaxUncommittedPathCount &&
+      has_files(committed) && std::ranges::all_of(changed_paths, is_log)) {
+    uncommitted_paths_ = changed_paths;
+    lacks_only_logs_ = true;
+    return;
   }
-  if (const std::optional<std::string> obstacle = get_final_obstacle()) {
-    warn("end", fmt::format("the last state is not committed: {}", *obstacle));
-    if (policy_->get_scan().synced.empty() && policy_->get_scan().unsynced.empty() &&
-        scan_status_) {
-      uncommitted_paths_.clear();
-    }
-    co_return {};
+  if (!changed_paths.empty()) {
+    warn("end", "the last state is not committed: " +
+                    (cutter_->is_declared_only() || is_clean(scan.entries)
+                         ? describe_undeclared_change(changed_paths.front())
+                         : describe_unclosed_files(scan.entries)));
+    return;
   }
-  const CheckpointScan scan = policy_->get_scan();
-  CO_RETURN_IF_ERROR(co_await commit_scanned_state(attempt, writer));
-  record_final_commit(scan);
-  co_return {};
-}
-
-void CheckpointDrain::record_final_commit(const CheckpointScan& scan) {
-  std::vector<std::string> uncommitted_paths;
-  for (const auto& [path, entry] : scan.unsynced) uncommitted_paths.push_back(path);
-  // After a torn append, the commit lacks all appends since the cut before it.
-  for (const auto& [path, committed] : cutter_->get_committed()) {
-    const auto current = scan.synced.find(path);
-    if (committed.type == EntryType::kRegular && current != scan.synced.end() &&
-        committed.contents.size < current->second.contents.size) {
-      uncommitted_paths.push_back(path);
-    }
-  }
-  if (uncommitted_paths.size() <= kMaxUncommittedPathCount)
-    uncommitted_paths_ = std::move(uncommitted_paths);
+  // A failed job has named the unclosed files of its last commit, and keeps its exit code.
+  if (is_clean(committed) || context_.get_phase() != DrainPhase::kCommandSucceeded)
+    uncommitted_paths_.clear();
   const std::set<std::string>& paths = scan.interrupted_paths;
   if (paths.empty()) return;
   const auto end = std::ranges::next(paths.begin(), kMaxWarningPathCount, paths.end());

@@ -3,16 +3,15 @@
 #include <list>
 
 #include "staging/checkpoint/checkpoint_cutter.h"
-#include "staging/checkpoint/checkpoint_policy.h"
 #include "staging/checkpoint/checkpoint_writer.h"
+#include "staging/checkpoint/instant_schedule.h"
 #include "staging/precopy/result_drain.h"
 #include "staging/transfer/memory_charge.h"
 
 namespace mayfly::staging {
 
-/// Commits the latest acceptable state of one checkpoint directory whenever the archive has taken
-/// the previous one. With declared markers those states are cuts. Otherwise it scans the directory
-/// all the time.
+/// Commits the latest cut of one checkpoint directory whenever the archive has taken the previous
+/// one. Unless the program declares the instants, it also chooses them.
 class CheckpointDrain {
  public:
   /// The arguments must outlive the object.
@@ -35,42 +34,36 @@ class CheckpointDrain {
   /// Returns how long the last generation took to copy and commit.
   Duration get_commit_duration() const { return commit_duration_; }
 
-  /// Returns how many rounds have begun. A round commits the current state if the policy allows.
+  /// Returns how many rounds have begun. A round commits the latest cut.
   uint64_t get_round_count() const { return round_count_; }
 
   /// Returns the paths that the last commit lacks. "" stands for the whole directory.
   const std::vector<std::string>& get_uncommitted_paths() const { return uncommitted_paths_; }
 
+  /// Returns whether each of those has only been appended to, or matches `--allow-unclosed`.
+  bool lacks_only_logs() const { return lacks_only_logs_; }
+
  private:
-  Task<Status> scan_repeatedly();
-  Task<Status> scan_once();
-  Duration get_scan_delay(Duration scan_duration) const;
+  Task<Status> watch_directory();
+  Task<Status> cut_if_due();
+  Task<> warn_about_undeclared_changes();
+  std::string describe_undeclared_change(const std::string& path) const;
   Task<Status> commit_repeatedly(Attempt& attempt);
-  Task<Status> commit_inferred_states(Attempt& attempt, CheckpointWriter& writer);
+  Task<Status> commit_running_cuts(const Attempt& attempt, CheckpointWriter& writer);
   Task<Status> free_space_for_results(CheckpointWriter& writer);
-  Task<Status> commit_removals(CheckpointWriter& writer);
-  Task<Status> commit_marked_states(const Attempt& attempt, CheckpointWriter& writer);
-  Task<Status> commit_final_cut(const Attempt& attempt, CheckpointWriter& writer);
+  Task<Result<CheckpointScan>> cut_final_state(const Attempt& attempt);
+  Task<Status> commit_final_state(const Attempt& attempt, CheckpointWriter& writer);
   Task<Status> commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut);
-  Task<Status> commit_scanned_state(Attempt& attempt, CheckpointWriter& writer);
   Task<Status> begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
                               const std::optional<Manifest>& previous);
   Task<Result<Snapshot>> select_archived_entries(const Attempt& attempt, Snapshot entries);
   Status compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
                                Manifest& next);
-  Snapshot make_snapshot(const CheckpointWriter& writer) const;
-  Task<Status> commit_instant(CheckpointWriter& writer);
-  Task<Status> commit_with_open_logs(CheckpointWriter& writer);
-  Task<Status> commit_snapshot(CheckpointWriter& writer, Manifest next, HeldFiles& files,
-                               std::shared_ptr<MarkedResults> results,
-                               std::function<bool()> is_superseded);
-  Task<Status> commit_final_state(Attempt& attempt, CheckpointWriter& writer);
+  bool needs_commit(const Cut& cut, const Manifest& committed) const;
+  bool has_declarations() const;
+  Task<Status> commit_snapshot(CheckpointWriter& writer, Cut& cut);
   void record_commit(const Manifest& committed);
-  void record_final_commit(const CheckpointScan& scan);
-  void warn_about_obstacle(std::string_view obstacle);
-  bool has_final_scan() const;
-  bool has_new_final_state(uint64_t& checked_state) const;
-  std::optional<std::string> get_final_obstacle() const;
+  void record_final_state(const CheckpointScan& scan);
   void warn(std::string_view topic, std::string_view text);
 
   DrainContext& context_;
@@ -79,18 +72,12 @@ class CheckpointDrain {
   MemoryCharge charge_{context_.environment};
   TaskGroup background_tasks_{context_.environment.executor};
   std::optional<CheckpointCutter> cutter_;
-  std::optional<CheckpointPolicy> policy_;  ///< Only without declared markers.
-  std::optional<Snapshot> committed_at_success_;
-  Condition scanned_;
-  Status scan_status_;
+  InstantSchedule schedule_{Duration(checkpoint_.checkpoint_interval_ns)};
+  uint64_t checked_serial_ = 0;  ///< Of the latest cut at the last check for undeclared changes.
   uint64_t round_count_ = 0;
   uint64_t space_fault_count_ = 0;  ///< Of `results_`, at the last removal of the previous commit.
-  uint64_t state_count_ = 0;        ///< Changes with the scanned state and its obstacle.
-  size_t final_scan_count_ = 0;     ///< The scans that began after COMMAND's end.
-  TimePoint last_change_time_;      ///< Of `state_count_`.
-  TimePoint last_acceptance_time_;  ///< When the last state without an obstacle was scanned.
   Duration commit_duration_{};
-  bool clones_files_ = false;
+  bool lacks_only_logs_ = false;
   bool is_finished_ = false;
   bool has_failed_ = false;
   bool is_waiting_for_archive_ = false;

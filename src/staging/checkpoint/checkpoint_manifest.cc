@@ -3,11 +3,13 @@
 #include "staging/archive/archive_files.h"
 #include "staging/report/json_fields.h"
 #include "staging/transfer/paths.h"
+#include "staging/transfer/progress.h"
 
 namespace mayfly::staging {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
+constexpr size_t kMaxNamedFileCount = 16;
 
 void add_line(std::string& text, Json& object) {
   object["version"] = kFormatVersion;
@@ -39,8 +41,7 @@ Json format_entry(const Manifest& manifest, const std::string& path, const Snaps
   set_copy(object, manifest.copies.at(path));
   if (entry.type == EntryType::kSymlink) object["store_size"] = entry.contents.size;
   object["store_mtime_ns"] = entry.attributes.mtime_ns;
-  if (entry.is_log) object["log"] = true;
-  if (entry.is_retained) object["retained"] = true;
+  if (entry.is_unclosed) object["unclosed"] = true;
   object["store_file"] = entry.contents.file.value;
   object["store_sync_count"] = entry.contents.sync_count;
   object["store_truncate_count"] = entry.contents.truncate_count;
@@ -54,8 +55,7 @@ Status parse_entry(const Json& object, Manifest& manifest) {
   RETURN_IF_ERROR(read_integer(object, "store_mode", entry.attributes.mode));
   if (entry.type == EntryType::kDirectory) return {};
   RETURN_IF_ERROR(read_copy(object, manifest.copies[path]));
-  entry.is_log = object.value("log", Json()) == true;
-  entry.is_retained = object.value("retained", Json()) == true;
+  entry.is_unclosed = object.value("unclosed", Json()) == true;
   entry.contents.size = manifest.copies[path].size;
   if (object.contains("store_size"))
     RETURN_IF_ERROR(read_integer(object, "store_size", entry.contents.size));
@@ -91,15 +91,10 @@ Status parse_summary(const Json& object, Manifest& manifest) {
   if (object.contains("store_mode")) {
     RETURN_IF_ERROR(read_integer(object, "store_mode", manifest.directory_mode.emplace()));
   }
-  if (object.contains("marker")) {
-    ASSIGN_OR_RETURN(manifest.marker_pattern, get_path(object, "marker"));
-  }
   manifest.is_emptied = object.value("emptied", Json()) == true;
-  manifest.is_marker_confirmed = object.value("marker_confirmed", Json()) != false;
+  manifest.has_declarations = object.value("declared", Json()) == true;
   if (object.contains("store_cut"))
     RETURN_IF_ERROR(read_integer(object, "store_cut", manifest.cut_serial));
-  if (object.contains("input_digest"))
-    RETURN_IF_ERROR(read_integer(object, "input_digest", manifest.input_digest));
   if (object.contains("report")) {
     ASSIGN_OR_RETURN(manifest.report_path, get_path(object, "report"));
   }
@@ -113,15 +108,31 @@ CommittedResults Manifest::find_results(const std::string& precopy_directory) co
   return found == results.end() ? CommittedResults() : found->second;
 }
 
-void Manifest::record_input(uint64_t digest, const std::set<std::string>& unclosed_paths,
-                            const Manifest& previous) {
-  input_digest = digest;
-  if (digest == 0) return;
-  for (const std::string& path : unclosed_paths) {
-    const bool may_be_input =
-        previous.input_digest != digest || previous.omitted_paths.contains(path);
-    if (may_be_input && !entries.contains(path)) omitted_paths.insert(path);
+bool has_files(const Snapshot& snapshot) {
+  return std::ranges::any_of(
+      snapshot, [](const auto& item) { return item.second.type != EntryType::kDirectory; });
+}
+
+std::vector<std::string> list_unclosed_paths(const Snapshot& snapshot) {
+  std::vector<std::string> paths;
+  for (const auto& [path, entry] : snapshot) {
+    if (entry.is_unclosed) paths.push_back(path);
   }
+  return paths;
+}
+
+std::string describe_unclosed_files(const Snapshot& snapshot) {
+  const std::vector<std::string> paths = list_unclosed_paths(snapshot);
+  const auto end = std::ranges::next(paths.begin(), kMaxNamedFileCount, paths.end());
+  return fmt::format("{} {} not closed or synced: {:?}{}", format_count(paths.size(), "file"),
+                     paths.size() == 1 ? "was" : "were", fmt::join(paths.begin(), end, ", "),
+                     end == paths.end() ? "" : ", ...");
+}
+
+bool have_same_attributes(const Snapshot& first, const Snapshot& second) {
+  return std::ranges::equal(first, second, [](const auto& left, const auto& right) {
+    return left.first == right.first && left.second.has_same_attributes(right.second);
+  });
 }
 
 std::string format_manifest(const Manifest& manifest) {
@@ -138,11 +149,6 @@ std::string format_manifest(const Manifest& manifest) {
     Json object = format_entry(manifest, path, entry);
     add_line(text, object);
   }
-  for (const std::string& path : manifest.omitted_paths) {
-    Json object{{"record", "omitted"}};
-    set_relative_path(object, "path", path);
-    add_line(text, object);
-  }
   for (const CommitOperation& operation : manifest.operations) {
     Json object = format_operation(operation);
     add_line(text, object);
@@ -150,11 +156,9 @@ std::string format_manifest(const Manifest& manifest) {
   Json summary{
       {"record", "summary"}, {"owner", manifest.owner}, {"generation", manifest.generation}};
   if (manifest.directory_mode) summary["store_mode"] = *manifest.directory_mode;
-  if (!manifest.marker_pattern.empty()) set_path(summary, "marker", manifest.marker_pattern);
   if (!manifest.report_path.empty()) set_path(summary, "report", manifest.report_path);
-  if (!manifest.marker_pattern.empty()) summary["marker_confirmed"] = manifest.is_marker_confirmed;
   if (manifest.cut_serial != 0) summary["store_cut"] = manifest.cut_serial;
-  if (manifest.input_digest != 0) summary["input_digest"] = manifest.input_digest;
+  if (manifest.has_declarations) summary["declared"] = true;
   if (manifest.is_emptied) summary["emptied"] = true;
   add_line(text, summary);
   return text;
@@ -170,11 +174,7 @@ Result<Manifest> read_manifest(Archive& archive, const std::string& path) {
     if (has_summary) return parse_summary(object, manifest);
     if (kind == "entry") return parse_entry(object, manifest);
     if (kind == "operation") return parse_operation(object, manifest.operations.emplace_back());
-    if (kind == "omitted") {
-      ASSIGN_OR_RETURN(std::string omitted_path, get_relative_path(object, "path"));
-      manifest.omitted_paths.insert(std::move(omitted_path));
-      return {};
-    }
+    if (kind == "omitted") return {};  // Version 0.1.0 left open files out.
     if (kind != "precopies") {
       return make_field_error(object, "record", "precopies, entry, omitted, operation or summary");
     }

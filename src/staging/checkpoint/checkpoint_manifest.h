@@ -26,23 +26,43 @@ struct SnapshotEntry {
   EntryType type = EntryType::kRegular;
   ContentVersion contents;
   PreservedAttributes attributes;
+  /// It was opened for writing or written, and not closed or synced since, and `--allow-unclosed`
+  /// does not match it.
+  bool is_unclosed = false;
   // A manifest does not store these two.
   int64_t ctime_ns = 0;
-  int64_t order_ns = 0;      ///< On the steady clock of the drain's leader. See `ChangeOrder`.
-  bool is_log = false;       ///< A marker has been committed while the file was being written.
-  bool is_retained = false;  ///< It is among the `CutState::retained_files`.
-  bool is_moved = false;     ///< Only the last commit has this version, under another path.
+  /// Is 0 unless the file has unsynced writes, which `contents` does not identify. A scan sets 1,
+  /// and a cut the serial of the first round that is known to have had the same bytes.
+  uint64_t unsynced_serial = 0;
 
-  /// The ctime decides only among the changes that no node could announce to this leader.
-  std::pair<int64_t, int64_t> get_order() const { return {order_ns, ctime_ns}; }
   bool is_valid() const { return type <= EntryType::kSymlink; }
-  bool operator==(const SnapshotEntry& other) const {
+
+  /// Equal attributes imply equal bytes only for synced files.
+  bool has_same_attributes(const SnapshotEntry& other) const {
     return type == other.type && (type == EntryType::kDirectory ||
                                   (contents == other.contents && attributes == other.attributes));
+  }
+
+  /// Returns whether one copy in the archive serves both.
+  bool operator==(const SnapshotEntry& other) const {
+    return has_same_attributes(other) && unsynced_serial == other.unsynced_serial;
   }
 };
 
 using Snapshot = std::map<std::string, SnapshotEntry>;
+
+/// Returns whether `snapshot` has an entry other than a directory.
+bool has_files(const Snapshot& snapshot);
+
+/// A snapshot is *clean* if this returns none.
+std::vector<std::string> list_unclosed_paths(const Snapshot& snapshot);
+inline bool is_clean(const Snapshot& snapshot) { return list_unclosed_paths(snapshot).empty(); }
+
+/// Returns "N files were not closed or synced: ...", for an unclean `snapshot`.
+std::string describe_unclosed_files(const Snapshot& snapshot);
+
+/// Returns whether both have the same paths, and `SnapshotEntry::has_same_attributes` for each.
+bool have_same_attributes(const Snapshot& first, const Snapshot& second);
 
 /// What identifies the archive's copy of an entry.
 struct ArchivedCopy {
@@ -72,24 +92,16 @@ struct CommittedResults {
 struct Manifest {
   CommittedResults find_results(const std::string& precopy_directory) const;
 
-  /// Sets `input_digest`, and `omitted_paths` to the `unclosed_paths` that `entries` lacks,
-  /// unless the commit `previous` has accounted for the input with such a path.
-  void record_input(uint64_t digest, const std::set<std::string>& unclosed_paths,
-                    const Manifest& previous);
-
   uint64_t owner = 0;  ///< The `StageOutPlan::drain_id` of the job whose store `entries` refer to.
   uint64_t generation = 0;
   std::optional<uint32_t> directory_mode;  ///< That of the directory itself, in the store.
-  std::string marker_pattern;              ///< See `CheckpointPolicy`.
-  bool is_marker_confirmed = true;         ///< That marker has ended two generations.
+  /// The job, or an unfinished one that it resumes, has called `mayfly checkpoint`.
+  bool has_declarations = false;
   /// Those of the job's stage-outs, whose closed files are a part of each generation. Absolute.
   std::vector<std::string> precopy_directories;
   std::map<std::string, CommittedResults> results;  ///< By the name of the precopy directory.
-  uint64_t cut_serial = 0;    ///< Of the round whose cut this generation is, or 0.
-  std::string report_path;    ///< That of the owner, or empty.
-  uint64_t input_digest = 0;  ///< That of the job which has committed `entries`, or 0.
-  /// With an `input_digest`: the files that the store had, and that `entries` lacks.
-  std::set<std::string> omitted_paths;
+  uint64_t cut_serial = 0;  ///< Of the round whose cut this generation is, or 0.
+  std::string report_path;  ///< That of the owner, or empty.
   /// A job has removed all committed files, so the directories that remain are no progress.
   bool is_emptied = false;
   Snapshot entries;

@@ -15,11 +15,6 @@ ContentVersion get_content_version(const Attributes& attributes) {
   return {attributes.id, attributes.sync_count, attributes.truncate_count, attributes.size};
 }
 
-bool has_grown(const ContentVersion& old, const ContentVersion& current) {
-  return old.file == current.file && old.truncate_count == current.truncate_count &&
-         old.size < current.size;
-}
-
 bool is_abandoned(const Attributes& attributes) {
   return attributes.has_lost_writer || attributes.interruption == WriteInterruption::kKilled ||
          attributes.interruption == WriteInterruption::kTerminated;
@@ -27,16 +22,6 @@ bool is_abandoned(const Attributes& attributes) {
 
 bool is_synced(const Attributes& attributes) {
   return !attributes.has_unsynced_writes && !is_abandoned(attributes);
-}
-
-/// Returns the attributes as if a terminated writer had closed the file. Its mark freezes
-/// `sync_count`, but the contents of a file without writers change only with a new registration.
-Attributes accept_terminated_writer(Attributes attributes) {
-  if (attributes.interruption == WriteInterruption::kTerminated && !attributes.has_writer) {
-    attributes.interruption = WriteInterruption::kTerminatedAfterSync;
-    attributes.sync_count += 1 + attributes.registration_count;
-  }
-  return attributes;
 }
 
 /// Collecting interrupts the writers, and cannot be answered from the cache.
@@ -48,8 +33,8 @@ Task<Result<Attributes>> get_exact_attributes(FileSystem& file_system, FileId fi
 
 class Scanner {
  public:
-  Scanner(FileSystem& file_system, const Transfer& checkpoint, const Snapshot* committed)
-      : file_system_(file_system), checkpoint_(checkpoint), committed_(committed) {}
+  Scanner(FileSystem& file_system, const Transfer& checkpoint)
+      : file_system_(file_system), checkpoint_(checkpoint) {}
 
   Task<Result<CheckpointScan>> scan_tree() {
     const Result<Attributes> root = co_await look_up_root();
@@ -113,12 +98,6 @@ class Scanner {
     co_return Error{ESTALE};
   }
 
-  void record_closed_size(const std::string& path, const Attributes& attributes) {
-    if (attributes.has_closed_prefix()) scan_.appended_paths.insert(path);
-    if (attributes.closed_size == kUnknownClosedSize && is_abandoned(attributes))
-      scan_.reopened_paths.insert(path);
-  }
-
   Task<Status> add_entry(const std::string& parent_path, FileId directory,
                          const DirectoryEntry& listed) {
     std::string path = join_path(parent_path, listed.name);
@@ -139,126 +118,31 @@ class Scanner {
       co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
     }
     if (type == EntryType::kDirectory) next_level_.emplace_back(path, attributes->id);
-    if (committed_ != nullptr &&
-        !may_replace_committed_bytes(*committed_, path, get_content_version(*attributes))) {
-      attributes = accept_terminated_writer(*attributes);
-    }
-    if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
-    if (attributes->has_lost_writer) scan_.evicted_paths.insert(path);
-    if (attributes->has_lost_writer && attributes->has_unsynced_writes &&
-        attributes->interruption != WriteInterruption::kKilled) {
-      scan_.resumed_paths.insert(path);
-    }
-    if (!is_synced(*attributes)) record_closed_size(path, *attributes);
-    if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
-      scan_.unconfirmed_paths.insert(path);
-    }
-    if (is_synced(*attributes) && attributes->interruption != WriteInterruption::kNone) {
+    // The evicted node of `kUnknown` may have had the file open.
+    const bool is_closed =
+        is_synced(*attributes) && attributes->interruption != WriteInterruption::kUnknown;
+    if (is_closed && attributes->interruption != WriteInterruption::kNone)
       scan_.interrupted_paths.insert(path);
-    }
-    if (is_synced(*attributes) && attributes->has_writer &&
-        (attributes->size == 0 || !attributes->has_unclosed_writes)) {
-      scan_.unwritten_paths.insert(path);
-    }
-    (is_synced(*attributes) ? scan_.synced : scan_.unsynced)[std::move(path)] = {
-        type,
-        get_content_version(*attributes),
-        {attributes->mode, attributes->mtime_ns},
-        attributes->ctime_ns};
+    if (attributes->has_writer) scan_.writable_files.insert(attributes->id);
+    scan_.entries[path] = {.type = type,
+                           .contents = get_content_version(*attributes),
+                           .attributes = {attributes->mode, attributes->mtime_ns},
+                           .is_unclosed = !is_closed && !checkpoint_.allows_unclosed(path),
+                           .ctime_ns = attributes->ctime_ns,
+                           .unsynced_serial = is_synced(*attributes) ? 0U : 1U};
     co_return {};
   }
 
   FileSystem& file_system_;
   const Transfer& checkpoint_;
-  const Snapshot* const committed_;
   CheckpointScan scan_;
   std::vector<std::pair<std::string, FileId>> next_level_;
 };
 
 }  // namespace
 
-Snapshot CheckpointScan::get_all_entries() const {
-  Snapshot entries = synced;
-  entries.insert(unsynced.begin(), unsynced.end());
-  return entries;
-}
-
-std::set<std::string> CheckpointScan::list_unclosed_paths() const {
-  std::set<std::string> paths = unwritten_paths;
-  for (const auto& [path, entry] : unsynced) paths.insert(path);
-  return paths;
-}
-
-void add_entry_with_ancestors(Snapshot& snapshot, const Snapshot& source, std::string path) {
-  Snapshot entries;
-  for (; !path.empty() && !snapshot.contains(path); path = get_parent_path(path)) {
-    if (const auto found = source.find(path); found != source.end()) entries.insert(*found);
-  }
-  if (path.empty() || snapshot.at(path).type == EntryType::kDirectory) snapshot.merge(entries);
-}
-
-Snapshot CheckpointScan::make_snapshot(const Snapshot& committed,
-                                       const Snapshot& open_files) const {
-  Snapshot snapshot = synced;
-  snapshot.insert(open_files.begin(), open_files.end());
-  std::map<FileId, std::string> missing_files;
-  for (const auto& [path, entry] : unsynced) {
-    if (const auto found = committed.find(path); found != committed.end()) snapshot.insert(*found);
-    if (!snapshot.contains(path)) missing_files.emplace(entry.contents.file, path);
-  }
-  for (const auto& [path, entry] : committed) {
-    const auto missing = missing_files.find(entry.contents.file);
-    if (missing == missing_files.end()) continue;
-    add_entry_with_ancestors(snapshot, committed, path);
-    const auto kept = snapshot.find(path);
-    if (kept != snapshot.end() && kept->second.contents.file == entry.contents.file) continue;
-    const auto [moved, is_added] = snapshot.emplace(missing->second, entry);
-    if (is_added) moved->second.is_moved = true;
-  }
-  return snapshot;
-}
-
-Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const {
-  Snapshot files;
-  std::multimap<FileId, const Snapshot::value_type*> uncommitted_paths;
-  for (const Snapshot::value_type& item : unsynced) {
-    const auto& [path, entry] = item;
-    if (const auto found = committed.find(path); found != committed.end()) {
-      if (!abandoned_paths.contains(path) && has_grown(found->second.contents, entry.contents))
-        files.insert(item);
-    } else if (appended_paths.contains(path)) {
-      files.insert(item);
-    } else if (reopened_paths.contains(path)) {
-      const auto is_same_file = [&](const Snapshot::value_type& old) {
-        return old.second.contents.file == item.second.contents.file;
-      };
-      if (std::ranges::none_of(committed, is_same_file)) files.insert(item);
-    } else if (!abandoned_paths.contains(path)) {
-      uncommitted_paths.emplace(entry.contents.file, &item);
-    }
-  }
-  for (const auto& [path, old] : committed) {
-    for (auto [next, end] = uncommitted_paths.equal_range(old.contents.file); next != end; ++next) {
-      if (old.contents.size != 0 && has_grown(old.contents, next->second->second.contents))
-        files.insert(*next->second);
-    }
-  }
-  return files;
-}
-
-bool may_replace_committed_bytes(const Snapshot& committed, const std::string& path,
-                                 const ContentVersion& contents) {
-  const auto found = committed.find(path);
-  if (found == committed.end() || found->second.is_log) return false;
-  const ContentVersion& old = found->second.contents;
-  return old.size != 0 &&
-         (old.file != contents.file || old.truncate_count != contents.truncate_count ||
-          old.size >= contents.size);
-}
-
-Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint,
-                                             const Snapshot* committed) {
-  Scanner scanner(file_system, checkpoint, committed);
+Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint) {
+  Scanner scanner(file_system, checkpoint);
   co_return co_await scanner.scan_tree();
 }
 
@@ -266,11 +150,7 @@ Task<Status> check_contents(FileSystem& file_system, ContentVersion expected) {
   const Result<Attributes> current =
       co_await call_store("stat", get_exact_attributes(file_system, expected.file));
   if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
-  if (current) {
-    // Only a scan that has accepted the terminated writer yields the resulting `sync_count`.
-    const Attributes accepted = accept_terminated_writer(*current);
-    if (is_synced(accepted) && get_content_version(accepted) == expected) co_return {};
-  }
+  if (current && is_synced(*current) && get_content_version(*current) == expected) co_return {};
   co_return Error{kFileNotClosed, "the file changed during the copy"};
 }
 

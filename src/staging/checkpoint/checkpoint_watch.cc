@@ -4,7 +4,6 @@
 
 #include "base/planted_bug.h"
 #include "base/task_group.h"
-#include "staging/archive/temporary_name.h"
 #include "staging/job/mount_handover.h"
 
 namespace mayfly::staging {
@@ -20,8 +19,7 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
 constexpr size_t kMaxAddedInodeCount = 100'000;
-constexpr size_t kMaxRecentChangeCount = 16'384;
-constexpr size_t kMaxHandleTriggerCount = 1024;
+constexpr size_t kMaxUnwrittenFileCount = 16'384;
 
 /// Returns a filter that excludes at least the last component of each path that `marker` excludes.
 PathFilter make_name_filter(const PathFilter& marker) {
@@ -47,7 +45,8 @@ Task<Result<std::vector<CutTrigger>>> CheckpointWatch::lock_directory(NodeId lea
   lock_expiry_ = environment_.executor.get_time() + environment_.io_timeout;
   marker_names_ = make_name_filter(request.marker);
   inodes_[kRootDirectory] = {{kRootDirectory, 0}, serial};
-  has_reported_removal_ = false;
+  has_declarations_ |= request.has_declarations && !is_bug_planted("declaration_dies_with_leader");
+  has_drain_ended_ = false;
   may_have_unsaved_results_ = !request.result_paths.empty();
   results_.set_result_paths(std::move(request.result_paths));
   is_round_incomplete_ = true;
@@ -90,35 +89,20 @@ std::vector<CutTrigger> CheckpointWatch::list_triggers() {
     if (marker.is_flushed) triggers.push_back({key.first, kEmptyMarker, marker.serial != serial});
   }
   for (PendingTrigger& pending : triggers_) {
-    if (pending.is_served) continue;
+    if (pending.outcome) continue;
     pending.trigger.is_repeated |= pending.serial != 0 && pending.serial != serial;
     pending.serial = serial;
     triggers.push_back(pending.trigger);
   }
-  size_t handle_count = 0;
-  for (const auto& [handle, trigger] : handle_triggers_) {
-    const WatchedInode* inode = find_inode(trigger.file);
-    const bool is_needed = (trigger.kind == kOverwrite) == marker_names_.rules.empty();
-    if (inode == nullptr || inode->is_marker || !is_needed) continue;
-    if (++handle_count > kMaxHandleTriggerCount) {
-      triggers.push_back({{}, trigger.kind});
-      break;
-    }
-    triggers.push_back(trigger);
-  }
   return triggers;
 }
 
-void CheckpointWatch::set_handle_state(FileHandle handle, FileId file,
-                                       std::optional<CutTrigger::Kind> kind) {
-  if (!kind) {
-    handle_triggers_.erase(handle);
-    return;
-  }
-  const uint64_t id =
-      hash_name(fmt::format("{} {}", environment_.endpoint.get_self(), handle.value),
-                environment_.membership.get_lease_id().value);
-  handle_triggers_[handle] = {.file = file, .kind = *kind, .handle_id = id};
+Result<std::vector<FileId>> CheckpointWatch::confirm_lock(uint64_t serial,
+                                                          std::vector<FileId> unwritten_files) {
+  if (serial != round_.serial || !check_lock()) return Error{kConflict};
+  std::erase_if(unwritten_files, [this](FileId file) { return find_inode(file) == nullptr; });
+  if (unwritten_files.size() > kMaxUnwrittenFileCount) unwritten_files = {FileId()};
+  return unwritten_files;
 }
 
 Task<Status> CheckpointWatch::watch_inodes(WatchInodes request) {
@@ -145,11 +129,13 @@ void CheckpointWatch::unlock_directory(const UnlockDirectory& request) {
   round_.serial = serial;
   lock_expiry_.reset();
   for (PendingTrigger& pending : triggers_) {
-    pending.is_served |=
+    const bool is_served =
         request.outcome == kLast || (request.outcome != kRepeat && pending.serial == serial);
+    if (is_served && !pending.outcome) pending.outcome = request.outcome;
   }
   if (request.outcome == kLast) {
     inodes_.clear();
+    has_drain_ended_ = true;
     may_have_unsaved_results_ = false;
   }
   if (request.outcome == kComplete) {
@@ -162,7 +148,7 @@ void CheckpointWatch::unlock_directory(const UnlockDirectory& request) {
     });
     std::erase_if(early_reads_, [this](const auto& item) {
       const WatchedInode* inode = find_inode(item.first);
-      return item.second || inode == nullptr || !inode->is_awaited;
+      return item.second || inode == nullptr || !inode->is_unsynced;
     });
   }
   lock_changed_.notify_all();
@@ -173,11 +159,7 @@ void CheckpointWatch::add_replica_part(ReplicateCut request) {
   if (serial <= replica_.serial || serial < partial_replica_.serial) return;
   if (serial != partial_replica_.serial) partial_replica_ = {serial, request.directory_mode};
   for (auto& [path, entry] : request.entries) partial_replica_.entries[std::move(path)] = entry;
-  partial_replica_.unclosed_paths.insert(request.unclosed_paths.begin(),
-                                         request.unclosed_paths.end());
-  if (partial_replica_.entries.size() + partial_replica_.unclosed_paths.size() !=
-      request.entry_count)
-    return;
+  if (partial_replica_.entries.size() != request.entry_count) return;
   replica_ = std::exchange(partial_replica_, {});
   replica_.first_passes = std::move(request.first_passes);
   record_saved_results(saved_results_);
@@ -216,7 +198,7 @@ void CheckpointWatch::add_entry(MutationTarget entry, FileId file, FileType type
   } else {
     inode.is_marker = inode.is_marker || marker_names_.is_excluded(entry.name, false);
   }
-  if (is_new && ++added_inode_count_ % kMaxAddedInodeCount == 0) request_round(false);
+  if (is_new && ++added_inode_count_ % kMaxAddedInodeCount == 0) request_round();
 }
 
 bool CheckpointWatch::is_leader_alive() const {
@@ -267,7 +249,7 @@ Task<> CheckpointWatch::start_marker(MutationTarget target, bool is_directory) {
   started_markers_[key].is_flushed = false;
   while (covers_target(target) && started_markers_[key].serial == 0 &&
          executor.get_time() < deadline && !environment_.membership.is_sole_survivor()) {
-    if (!check_lock()) request_round(false);
+    if (!check_lock()) request_round();
     co_await lock_changed_.wait(executor.get_time() + kPollInterval);
   }
   // Without a leader, the call proceeds as after a failed round.
@@ -386,26 +368,7 @@ Task<Status> CheckpointWatch::wait_for_saved_results(MutationTarget entry) {
   co_return {};
 }
 
-Task<> CheckpointWatch::announce_change(MutationTarget target) {
-  if (!marker_names_.rules.empty() || !covers_target(target)) co_return;
-  const AnnounceChange request{round_.store_path, target.inode, std::string(target.name)};
-  std::vector<NodeId> nodes = get_plan_holders(environment_);
-  if (is_bug_planted("order_dies_with_leader")) nodes = {leader_};
-  const CallOptions options{.deadline = environment_.executor.get_time() + kCallTimeout};
-  std::ignore =
-      co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
-        // After a failure, the leader's scans order the change.
-        std::ignore = co_await environment_.endpoint.call(nodes[index], request, options);
-        co_return {};
-      });
-}
-
-void CheckpointWatch::record_change(const AnnounceChange& change) {
-  if (recent_changes_.size() == kMaxRecentChangeCount) recent_changes_.pop_front();
-  recent_changes_.push_back({change.inode, change.name, environment_.executor.get_time()});
-}
-
-Task<> CheckpointWatch::wait_for_round(CutTrigger trigger) {
+Task<> CheckpointWatch::complete_marker(CutTrigger trigger) {
   PendingTrigger pending;
   if (const auto started = started_markers_.find(make_key({trigger.file}));
       started != started_markers_.end() && started->second.serial != 0) {
@@ -417,7 +380,7 @@ Task<> CheckpointWatch::wait_for_round(CutTrigger trigger) {
     } else if (marker.is_flushed) {
       trigger.kind = CutTrigger::Kind::kMarker;
     }
-    if (trigger.kind != CutTrigger::Kind::kClose) {
+    if (trigger.kind != CutTrigger::Kind::kRelease) {
       const bool is_collected = exempting_serial_ == round_.serial;
       if (is_collected) pending.serial = round_.serial;
       trigger.is_repeated = !is_collected || marker.serial != round_.serial;
@@ -426,35 +389,44 @@ Task<> CheckpointWatch::wait_for_round(CutTrigger trigger) {
   }
   const WatchedInode* inode = find_inode(trigger.file);
   if (inode == nullptr || marker_names_.rules.empty()) co_return;
-  if (!inode->is_marker && !inode->depth) trigger.kind = CutTrigger::Kind::kClose;
-  if (trigger.kind == CutTrigger::Kind::kClose && !inode->is_awaited) co_return;
+  if ((!inode->is_marker && !inode->depth) || trigger.kind == CutTrigger::Kind::kRelease) co_return;
+  pending.trigger = trigger;
+  if (const Status status = co_await wait_for_round(pending); !status)
+    spdlog::warn("a generation is skipped: {}", status.get_error().to_string());
+}
+
+Task<Status> CheckpointWatch::declare_instant() {
+  using enum UnlockDirectory::Outcome;
+  PendingTrigger pending;
+  pending.trigger.kind = CutTrigger::Kind::kDeclaration;
+  if (has_drain_ended_) pending.outcome = kLast;
+  CO_RETURN_IF_ERROR(co_await wait_for_round(pending));
+  if (pending.outcome == kComplete) co_return {};
+  if (pending.outcome == kLast)
+    co_return make_error(ESRCH, "the checkpoint {:?} is no longer saved", round_.store_path);
+  co_return make_error(EIO, "the checkpoint {:?} cannot be scanned; `mayfly run` names the cause",
+                       round_.store_path);
+}
+
+Task<Status> CheckpointWatch::wait_for_round(PendingTrigger& pending) {
   const Executor& executor = environment_.executor;
   const TimePoint deadline = executor.get_time() + environment_.io_timeout;
-  pending.trigger = trigger;
   triggers_.push_back(pending);
-  while (!pending.is_served) {
+  while (!pending.outcome) {
     if (pending.serial != round_.serial || !check_lock()) {
       if (executor.get_time() >= deadline) {
-        spdlog::warn(
-            "checkpoint {:?}: a generation is skipped, because no daemon has scanned it within the "
-            "I/O timeout",
-            round_.store_path);
-        co_return;
+        co_return make_error(EIO,
+                             "no daemon has scanned the checkpoint {:?} within the I/O timeout",
+                             round_.store_path);
       }
-      request_round(false);
+      request_round();
     }
     co_await lock_changed_.wait(executor.get_time() + kPollInterval);
   }
+  co_return {};
 }
 
-void CheckpointWatch::record_removal(MutationTarget entry) {
-  if (marker_names_.rules.empty() || !covers_target(entry)) return;
-  if (!std::exchange(has_reported_removal_, true)) request_round(true);
-}
-
-void CheckpointWatch::request_round(bool follows_removal) {
-  environment_.endpoint.send(leader_, RequestRound{round_, follows_removal});
-}
+void CheckpointWatch::request_round() { environment_.endpoint.send(leader_, RequestRound{round_}); }
 
 CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
     : environment_(environment) {
@@ -470,6 +442,11 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
     CheckpointWatch& watch = get_watch(request.round.store_path);
     return watch.watch_inodes(std::move(request));
   });
+  endpoint.handle_calls<ConfirmLock>(
+      [this](CallContext&, ConfirmLock request) -> Task<Result<std::vector<FileId>>> {
+        CheckpointWatch& watch = get_watch(request.round.store_path);
+        co_return watch.confirm_lock(request.round.serial, list_unwritten_files_());
+      });
   endpoint.handle_calls<UnlockDirectory>(
       [this](CallContext&, UnlockDirectory request) -> Task<Status> {
         get_watch(request.round.store_path).unlock_directory(request);
@@ -510,13 +487,6 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
                                                 -> Task<Result<uint64_t>> {
     co_return get_watch(request.store_path).get_results().find_creation_serial(request.entry_keys);
   });
-  endpoint.handle_calls<AnnounceChange>(
-      [this](CallContext&, AnnounceChange request) -> Task<Status> {
-        get_watch(request.store_path).record_change(request);
-        if (CutListener* listener = listeners_[request.store_path])
-          listener->record_change(request);
-        co_return {};
-      });
 }
 
 CheckpointWatch& CheckpointWatches::get_watch(const std::string& store_path) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "staging/checkpoint/change_order.h"
 #include "staging/checkpoint/cut_messages.h"
 #include "staging/checkpoint/result_tracker.h"
 #include "staging/job/attempt.h"
@@ -30,7 +29,6 @@ struct CutReplica {
   std::optional<uint32_t> directory_mode;
   Snapshot entries;
   std::vector<uint64_t> first_passes;  ///< See `ReplicateCut`.
-  std::set<std::string> unclosed_paths;
   bool is_revoked = false;
 };
 
@@ -51,17 +49,15 @@ class CheckpointWatch {
   Task<Result<std::vector<CutTrigger>>> lock_directory(NodeId leader, LockDirectory request);
   Task<Result<std::vector<CutTrigger>>> complete_markers(uint64_t serial);
   Task<Status> watch_inodes(WatchInodes request);
+  Result<std::vector<FileId>> confirm_lock(uint64_t serial, std::vector<FileId> unwritten_files);
   void unlock_directory(const UnlockDirectory& request);
   void add_replica_part(ReplicateCut request);
   void record_saved_results(ReplicateSavedResults request);
   void revoke_replicas(uint64_t serial);
 
   uint64_t get_last_serial() const { return round_.serial; }
+  bool has_declarations() const { return has_declarations_; }
   const CutReplica& get_replica() const { return replica_; }
-
-  /// A holder of the plan keeps the last announcements, in case it becomes the leader.
-  void record_change(const AnnounceChange& change);
-  const std::deque<RecordedChange>& get_recent_changes() const { return recent_changes_; }
 
   bool covers_target(MutationTarget target) const;
 
@@ -78,7 +74,8 @@ class CheckpointWatch {
   void record_mutation(const WatchedMutation& mutation, uint64_t offset);
 
   /// If a change of `target` may make a marker visible, waits until all nodes have locked the
-  /// directory, and exempts `target` from that lock. `wait_for_round` ends the exemption of a file.
+  /// directory, and exempts `target` from that lock. `complete_marker` ends the exemption of a
+  /// file.
   Task<> start_marker(MutationTarget target, bool is_directory);
 
   /// Ends the exemption of `target`, and passes it to `file` if that is set.
@@ -87,15 +84,12 @@ class CheckpointWatch {
   /// Notes that an application has opened `file` for reading while it has unsynced writes.
   void record_early_read(FileId file);
 
-  /// Tells the holders of the plan that `target` is about to change, if the generations are
-  /// inferred.
-  Task<> announce_change(MutationTarget target);
+  /// Waits for a round, if `trigger` completes a marker. After the I/O timeout, the state is
+  /// skipped.
+  Task<> complete_marker(CutTrigger trigger);
 
-  /// Waits for a round, if `trigger` concerns a marker or an awaited file. After the I/O timeout,
-  /// the state is skipped.
-  Task<> wait_for_round(CutTrigger trigger);
-
-  void record_removal(MutationTarget entry);
+  /// Returns once a cut has been taken after the call began.
+  Task<Status> declare_instant();
 
   /// Waits until no uncommitted cut needs the results that the removal of `entry` takes away.
   Task<Status> wait_for_saved_results(MutationTarget entry);
@@ -104,9 +98,6 @@ class CheckpointWatch {
   uint64_t get_marked_serial() const { return may_have_unsaved_results_ ? scanned_serial_ : 0; }
   ResultTracker& get_results() { return results_; }
 
-  /// Makes the rounds report `handle` of `file` with `kind`, or no longer if that is absent.
-  void set_handle_state(FileHandle handle, FileId file, std::optional<CutTrigger::Kind> kind);
-
  private:
   struct Inode {
     WatchedInode state;
@@ -114,8 +105,8 @@ class CheckpointWatch {
   };
   struct PendingTrigger : ListHook {
     CutTrigger trigger;
-    uint64_t serial = 0;  ///< Of the round that has been told of it.
-    bool is_served = false;
+    uint64_t serial = 0;                              ///< Of the round that has been told of it.
+    std::optional<UnlockDirectory::Outcome> outcome;  ///< Of the round that has served it.
   };
   struct StartedMarker {
     uint64_t serial = 0;      ///< Of the first round that has exempted it, or 0.
@@ -138,7 +129,8 @@ class CheckpointWatch {
   /// Once this returns false, it does until the next round.
   bool check_lock();
   Task<Status> drain_mutations(uint64_t serial);
-  void request_round(bool follows_removal);
+  void request_round();
+  Task<Status> wait_for_round(PendingTrigger& pending);
   Task<uint64_t> query_creation_serial(std::vector<uint64_t> entry_keys);
   Status check_leader_timeout(TimePoint deadline) const;
 
@@ -152,20 +144,19 @@ class CheckpointWatch {
   PathFilter marker_names_;  ///< Excludes the last components of the markers' paths.
   absl::flat_hash_map<FileId, Inode> inodes_;
   size_t added_inode_count_ = 0;
-  bool has_reported_removal_ = false;
   IntrusiveList<PendingTrigger> triggers_;
   std::map<TargetKey, StartedMarker> started_markers_;
   uint64_t exempting_serial_ = 0;  ///< Of the round whose `complete_markers` is waiting, or 0.
   /// The markers that were read before their completion, and whether a change has followed.
   std::map<FileId, bool> early_reads_;
+  bool has_declarations_ = false;
+  bool has_drain_ended_ = false;
   bool is_round_incomplete_ = false;
   bool has_overtaken_round_ = false;  ///< A change has followed the loss of that round's lock.
   Condition lock_changed_;
   ResultTracker results_;
   bool may_have_unsaved_results_ = false;
   uint64_t scanned_serial_ = 0;  ///< Of the latest round that has sent its inodes.
-  std::map<FileHandle, CutTrigger> handle_triggers_;
-  std::deque<RecordedChange> recent_changes_;
   CutReplica replica_;
   CutReplica partial_replica_;
   ReplicateSavedResults saved_results_;  ///< The latest. It may overtake a `ReplicateCut`.
@@ -179,7 +170,6 @@ class CutListener {
   virtual void request_round(const RequestRound& request) = 0;
   virtual bool preserve_file(FileId file) = 0;
   virtual bool preserve_results(const PreserveResults& request) = 0;
-  virtual void record_change(const AnnounceChange& change) = 0;
 };
 
 /// This node's watches and, where it is the leader, its listeners.
@@ -196,6 +186,11 @@ class CheckpointWatches {
     listeners_[store_path] = listener;
   }
 
+  /// `list_files` returns the files of `ConfirmLock`, watched or not.
+  void set_unwritten_file_lister(std::function<std::vector<FileId>()> list_files) {
+    list_unwritten_files_ = std::move(list_files);
+  }
+
   /// Waits until all watches admit `mutation`, which changes no byte before `offset`.
   Task<Status> admit_mutation(WatchedMutation& mutation, uint64_t offset = UINT64_MAX);
 
@@ -204,6 +199,7 @@ class CheckpointWatches {
   IntrusiveList<WatchedMutation> mutations_;
   std::map<std::string, CheckpointWatch> watches_;  ///< By store path.
   std::map<std::string, CutListener*> listeners_;
+  std::function<std::vector<FileId>()> list_unwritten_files_;
 };
 
 }  // namespace mayfly::staging

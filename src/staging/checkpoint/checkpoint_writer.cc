@@ -6,7 +6,6 @@
 
 #include "base/task_group.h"
 #include "staging/archive/archive_directories.h"
-#include "staging/archive/archive_duplicate.h"
 #include "staging/archive/case_collisions.h"
 #include "staging/checkpoint/checkpoint_names.h"
 #include "staging/job/job_lock.h"
@@ -42,11 +41,10 @@ Result<bool> ensure_control_directory(Archive& archive, const std::string& path,
 
 }  // namespace
 
-CheckpointWriter::CheckpointWriter(WorkerContext& context, Attempt& attempt, bool& clones_files)
+CheckpointWriter::CheckpointWriter(WorkerContext& context, Attempt& attempt)
     : context_(context),
       attempt_(attempt),
       file_system_(context.environment.file_system),
-      clones_files_(clones_files),
       path_(attempt.get_job().transfer.archive_directory),
       directory_(path_, attempt.get_id().value) {}
 
@@ -80,7 +78,7 @@ Task<Result<std::optional<Manifest>>> CheckpointWriter::take_over(const LockOwne
         return load_manifest(archive);
       }));
   if (manifest && !manifest->operations.empty()) {
-    CO_RETURN_IF_ERROR(co_await apply_manifest(*manifest));
+    CO_RETURN_IF_ERROR(co_await run_steps(directory_.plan_application(*manifest)));
   }
   if (manifest) committed_ = *manifest;
   committed_.operations.clear();
@@ -90,10 +88,9 @@ Task<Result<std::optional<Manifest>>> CheckpointWriter::take_over(const LockOwne
   co_return manifest;
 }
 
-Task<Status> CheckpointWriter::apply_manifest(const Manifest& manifest) {
-  for (const ArchiveStep& step : directory_.plan_application(manifest)) {
+Task<Status> CheckpointWriter::run_steps(std::vector<ArchiveStep> steps) {
+  for (const ArchiveStep& step : steps)
     CO_RETURN_IF_ERROR(co_await context_.run_archive_step(attempt_, step));
-  }
   co_return {};
 }
 
@@ -102,20 +99,10 @@ Task<Status> CheckpointWriter::commit_unchanged(Manifest manifest) {
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
   CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
       [&](Archive& archive) { return directory_.commit_manifest(archive, manifest); }));
-  CO_RETURN_IF_ERROR(co_await apply_manifest(manifest));
+  CO_RETURN_IF_ERROR(co_await run_steps(directory_.plan_application(manifest)));
   committed_ = std::move(manifest);
   committed_.operations.clear();
   co_return {};
-}
-
-Task<Status> CheckpointWriter::record_retained_files(const Snapshot& snapshot) {
-  Manifest next = committed_;
-  bool has_changed = false;
-  for (const auto& [path, entry] : snapshot) {
-    if (entry.is_retained) has_changed |= !std::exchange(next.entries.at(path).is_retained, true);
-  }
-  if (!has_changed) co_return {};
-  co_return co_await commit_unchanged(std::move(next));
 }
 
 std::string CheckpointWriter::get_location(const std::string& directory) const {
@@ -204,29 +191,6 @@ std::string CheckpointWriter::make_hidden_path(const std::string& path) const {
                                     context_.environment.executor.get_random()));
 }
 
-Task<Status> CheckpointWriter::link_moved_file(const std::string& path,
-                                               const SnapshotEntry& entry) {
-  const auto source = std::ranges::find(committed_.entries, entry, &Snapshot::value_type::second);
-  if (source == committed_.entries.end()) co_return make_change_error();
-  // The link changes the ctime, which an import takes for a change of its source.
-  CO_RETURN_IF_ERROR(co_await complete_import(entry));
-  const std::string archive_path = make_hidden_path(path);
-  CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-  const std::string source_path = join_path(path_, source->first);
-  const auto link_or_plan_copy = [&](Archive& archive) -> Result<std::vector<ArchiveStep>> {
-    // An NFS server reports EEXIST for a retransmitted request that it has executed.
-    if (ignore_error(archive.make_link(source_path, archive_path), EEXIST))
-      return std::vector<ArchiveStep>();
-    ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(source_path));
-    return plan_duplicate(source_path, attributes, archive_path);
-  };
-  CO_ASSIGN_OR_RETURN(const auto steps, co_await attempt_.call_archive(link_or_plan_copy));
-  for (const ArchiveStep& step : steps)
-    CO_RETURN_IF_ERROR(co_await context_.run_archive_step(attempt_, step));
-  hidden_entries_[path] = {entry, archive_path, committed_.copies.at(source->first)};
-  co_return {};
-}
-
 Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::string& path,
                                          const SnapshotEntry& entry) {
   const std::string archive_path = make_hidden_path(path);
@@ -242,7 +206,6 @@ Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::strin
   }
   std::ignore = co_await attempt_.call_archive(
       [&](Archive& archive) { return archive.unlink_file(archive_path); });
-  if (copy.get_code() == kFileNotClosed) clones_files_ = true;
   co_return make_error(copy.get_code(), "{:?}: {}", path, copy.get_error().to_string());
 }
 
@@ -279,12 +242,7 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
                                                        HeldFiles& held_files,
                                                        std::function<bool()> is_superseded) {
   const Snapshot files = select_uncopied_files(snapshot);
-  const bool is_protected = held_files.has_protection_check();
-  Snapshot store_files = files;
-  std::erase_if(store_files, [](const auto& item) { return item.second.is_moved; });
-  CO_RETURN_IF_ERROR(co_await held_files.open_files(store_files));
-  if (clones_files_ && !is_protected)
-    CO_RETURN_IF_ERROR(co_await held_files.clone_files(store_files));
+  CO_RETURN_IF_ERROR(co_await held_files.open_files(files));
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
   CO_RETURN_IF_ERROR(co_await check_case_collisions(snapshot));  // It needs the freed space.
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
@@ -292,7 +250,6 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
   auto next = files.begin();
   const auto copy_next = [&](size_t) -> Task<Status> {
     const auto& [path, entry] = *next++;
-    if (entry.is_moved) co_return co_await link_moved_file(path, entry);
     for (size_t copy_count = 1; !is_superseded(); ++copy_count) {
       const Status status = co_await copy_file(held_files, path, entry);
       if (status.get_code() != kFileNotClosed || copy_count == kMaxCopyCount) co_return status;
@@ -362,28 +319,27 @@ Task<Status> CheckpointWriter::restrict_directories(const Manifest& next) {
   co_return {};
 }
 
-Task<Status> CheckpointWriter::keep_previous_commit(const Manifest& next) {
+Task<Status> CheckpointWriter::keep_previous_commit(const Manifest& next, bool is_declared) {
+  if (std::exchange(skips_previous_commit_, false)) co_return Error{ENOSPC};
+  const KeptCommits& kept_commits = directory_.get_kept_commits();
   // A line of a log must not displace the last whole generation.
-  if (PreviousCommit::has_only_extensions(committed_, next)) {
+  if (!is_declared && KeptCommits::has_only_extensions(committed_, next)) {
     CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-    const Status status = co_await attempt_.call_archive([&](Archive& archive) {
-      return directory_.get_previous_commit().add_extended_files(archive, next);
-    });
+    const Status status = co_await attempt_.call_archive(
+        [&](Archive& archive) { return kept_commits.add_extended_files(archive, next); });
     if (status) co_return {};
   }
-  for (const ArchiveStep& step : directory_.get_previous_commit().plan_creation(committed_, next))
-    CO_RETURN_IF_ERROR(co_await context_.run_archive_step(attempt_, step));
-  co_return {};
+  co_return co_await run_steps(kept_commits.plan_previous(committed_, next));
 }
 
 Task<Status> CheckpointWriter::remove_previous_commit() {
   co_return co_await attempt_.call_archive([this](Archive& archive) -> Status {
-    RETURN_IF_ERROR(directory_.get_previous_commit().remove_pending(archive));
-    return directory_.get_previous_commit().remove_published(archive);
+    RETURN_IF_ERROR(directory_.get_kept_commits().remove_pending(archive));
+    return directory_.get_kept_commits().remove_commit(archive, KeptCommit::kPrevious);
   });
 }
 
-Task<Status> CheckpointWriter::commit_snapshot(Manifest next,
+Task<Status> CheckpointWriter::commit_snapshot(Manifest next, bool is_declared,
                                                std::function<void(const Error&)> on_irreversible) {
   std::map<std::string, std::string> hidden_names;
   std::set<std::string> locations;
@@ -399,7 +355,7 @@ Task<Status> CheckpointWriter::commit_snapshot(Manifest next,
     next.copies[path] =
         hidden != hidden_entries_.end() ? hidden->second.copy : committed_.copies.at(path);
   }
-  plan_operations(committed_, hidden_names, next);
+  plan_operations(committed_, hidden_names, attempt_.get_job().transfer.marker, next);
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       next.operations.size(), kStoreConcurrency, [&](size_t index) -> Task<Status> {
         const auto replaced = committed_.entries.find(next.operations[index].path);
@@ -412,12 +368,18 @@ Task<Status> CheckpointWriter::commit_snapshot(Manifest next,
                    return archive.sync_directory(paths[index], {});
                  }}));
   CO_RETURN_IF_ERROR(co_await restrict_directories(next));
+  if (!is_clean(next.entries)) {
+    CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+    CO_ASSIGN_OR_RETURN(auto steps, co_await attempt_.call_archive([&](Archive& archive) {
+      return directory_.get_kept_commits().plan_last_clean(archive, committed_, next);
+    }));
+    CO_RETURN_IF_ERROR(co_await run_steps(std::move(steps)));
+  }
   if (!next.operations.empty()) {
-    Status status;
-    if (on_irreversible) status = co_await keep_previous_commit(next);
+    const Status status = co_await keep_previous_commit(next, is_declared);
     CO_RETURN_IF_ERROR(attempt_.check_active());
     // An archive without hard links or without space still gets commits.
-    if (!on_irreversible || !status) CO_RETURN_IF_ERROR(co_await remove_previous_commit());
+    if (!status) CO_RETURN_IF_ERROR(co_await remove_previous_commit());
     if (!status) on_irreversible(status.get_error());
   }
   hidden_entries_.clear();

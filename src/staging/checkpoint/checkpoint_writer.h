@@ -9,9 +9,8 @@ namespace mayfly::staging {
 /// error but kFileNotClosed, only a new writer knows what is committed.
 class CheckpointWriter {
  public:
-  /// A program that rewrites its files in place would outrun a slow archive for ever, so once that
-  /// has happened, the writer sets `clones_files`. The arguments must outlive the writer.
-  CheckpointWriter(WorkerContext& context, Attempt& attempt, bool& clones_files);
+  /// The arguments must outlive the writer.
+  CheckpointWriter(WorkerContext& context, Attempt& attempt);
 
   /// Creates the directory if it is missing, fences off earlier writers, and completes their
   /// commit. Returns the last committed manifest, if there is one.
@@ -22,9 +21,6 @@ class CheckpointWriter {
   /// Commits `manifest`, whose entries the archive already has.
   Task<Status> commit_unchanged(Manifest manifest);
 
-  /// Adds the `is_retained` flags of `snapshot`, which equals the last commit, to the manifest.
-  Task<Status> record_retained_files(const Snapshot& snapshot);
-
   const Manifest& get_committed() const { return committed_; }
 
   /// Copies what `snapshot` has changed to hidden names, through `held_files`, and returns the
@@ -34,10 +30,14 @@ class CheckpointWriter {
                                        std::function<bool()> is_superseded);
 
   /// Commits `next`, whose entries have just been copied, and applies it. Fills its `copies`.
-  /// With `on_irreversible`, it keeps a `PreviousCommit`, or calls that function with the error.
-  Task<Status> commit_snapshot(Manifest next, std::function<void(const Error&)> on_irreversible);
+  /// Calls `on_irreversible` with the error if it cannot keep the previous commit.
+  Task<Status> commit_snapshot(Manifest next, bool is_declared,
+                               std::function<void(const Error&)> on_irreversible);
 
   Task<Status> remove_previous_commit();
+
+  /// Makes the next commit keep no previous one, which may have filled the archive.
+  void skip_previous_commit() { skips_previous_commit_ = true; }
 
   /// Leaves only the manifest of all that is hidden.
   Task<Status> finish_directory();
@@ -50,8 +50,8 @@ class CheckpointWriter {
     ArchivedCopy copy;
   };
 
-  Task<Status> apply_manifest(const Manifest& manifest);
-  Task<Status> keep_previous_commit(const Manifest& next);
+  Task<Status> keep_previous_commit(const Manifest& next, bool is_declared);
+  Task<Status> run_steps(std::vector<ArchiveStep> steps);
   Snapshot select_uncopied_files(const Snapshot& snapshot) const;
   Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
   /// Fails with EEXIST if the archive would take two paths of `snapshot` for one.
@@ -60,7 +60,6 @@ class CheckpointWriter {
   Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;
   std::string make_hidden_path(const std::string& path) const;
-  Task<Status> link_moved_file(const std::string& path, const SnapshotEntry& entry);
   Task<Status> copy_file(HeldFiles& held_files, const std::string& path,
                          const SnapshotEntry& entry);
   Task<Status> complete_import(const SnapshotEntry& entry);
@@ -70,10 +69,10 @@ class CheckpointWriter {
   WorkerContext& context_;
   Attempt& attempt_;
   FileSystem& file_system_;
-  bool& clones_files_;
   const std::string& path_;
   const CheckpointDirectory directory_;
   bool has_created_directory_ = false;
+  bool skips_previous_commit_ = false;
   Manifest committed_;
   std::map<std::string, HiddenEntry> hidden_entries_;  ///< A failed snapshot leaves some for reuse.
 };

@@ -18,8 +18,8 @@ struct WatchedInode {
   FileId id;
   /// Of a directory: how many components of the checkpoint's store path lead to it.
   std::optional<uint32_t> depth;
-  bool is_marker = false;       ///< One of its names may match a `--checkpoint-marker`.
-  bool is_awaited = false;      ///< A cut may wait for its close or sync.
+  bool is_marker = false;  ///< One of its names may match a `--checkpoint-marker`.
+  bool is_unsynced = false;
   uint64_t protected_size = 0;  ///< A change below this offset needs `PreserveFile`.
 
   friend bool operator==(const WatchedInode&, const WatchedInode&) = default;
@@ -30,22 +30,19 @@ struct CutTrigger {
   enum class Kind : uint8_t {
     kMarker,       ///< It has completed `file`, a possible marker, or has renamed that directory.
     kEmptyMarker,  ///< It has closed an unwritten descriptor, whose duplicate may still write.
-    kClose,        ///< It has closed or synced an awaited file, or has released an empty marker.
+    kRelease,      ///< It has released a synced handle. No round gets this kind.
     kStart,        ///< It would make a marker visible, and waits for `CompleteMarkers`.
     /// It has changed the directory after a read of the incomplete marker `file` on its node, or,
     /// without a `file`, after a failed round.
     kOvertake,
-    kIdleHandle,  ///< It has opened the existing `file` for writing, and has not written.
-    /// It has an unsynced write to `file` that was no append. Without a `file`, to any file.
-    kOverwrite,
+    kDeclaration,  ///< It is `mayfly checkpoint` or `mayfly_checkpoint`, and has no `file`.
   };
 
   FileId file;
   Kind kind = Kind::kMarker;
   bool is_repeated = false;  ///< Its marker has been visible since a failed round.
-  uint64_t handle_id = 0;    ///< Of a `kIdleHandle`. It is unique among all nodes.
 
-  bool is_valid() const { return kind <= Kind::kOverwrite; }
+  bool is_valid() const { return kind <= Kind::kDeclaration; }
 };
 
 /// Delays new mutations of the watched inodes, and waits for those in flight.
@@ -58,6 +55,7 @@ struct LockDirectory {
   LeaseId leader_lease;
   PathFilter marker;
   std::vector<std::string> result_paths;  ///< The store paths that `PreserveResults` concerns.
+  bool has_declarations = false;          ///< See `Manifest::has_declarations`.
 };
 
 /// Runs the calls with `CutTrigger::Kind::kStart` within the lock, which all nodes have by now, and
@@ -78,6 +76,17 @@ struct WatchInodes {
 
   RoundId round;
   std::vector<WatchedInode> inodes;
+};
+
+/// Ends the scan. Fails like `WatchInodes`. The reply has the watched files that are open for
+/// writing, and have been neither written, synced nor closed through that handle. If there are too
+/// many, it has only `FileId()`, which stands for all files with a writer.
+struct ConfirmLock {
+  static constexpr std::string_view kName = "staging.ConfirmLock";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::vector<FileId>;
+
+  RoundId round;
 };
 
 struct UnlockDirectory {
@@ -111,10 +120,9 @@ struct ReplicateCut {
 
   RoundId round;
   std::optional<uint32_t> directory_mode;
-  uint64_t entry_count = 0;            ///< Of all parts, with their `unclosed_paths`.
+  uint64_t entry_count = 0;            ///< Of all parts.
   std::vector<uint64_t> first_passes;  ///< As in `ReplicateSavedResults`; empty if unsaved.
   std::vector<Entry> entries;
-  std::vector<std::string> unclosed_paths;  ///< See `Cut`.
 };
 
 /// Tells a holder of the plan that the results of the cuts up to `round` are saved. The program may
@@ -143,7 +151,6 @@ struct RequestRound {
   static constexpr Channel kChannel = Channel::kMetadata;
 
   RoundId last_round;
-  bool follows_removal = false;  ///< No call waits for the round.
 };
 
 /// Replies whether the sender may overwrite `file`, because no cut reads it any more. It never
@@ -177,17 +184,6 @@ struct FindCreationSerial {
 
   std::string store_path;
   std::vector<uint64_t> entry_keys;
-};
-
-/// Precedes a change in a checkpoint without a declared marker. See `ChangeOrder`.
-struct AnnounceChange {
-  static constexpr std::string_view kName = "staging.AnnounceChange";
-  static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = Empty;
-
-  std::string store_path;
-  FileId inode;
-  std::string name;  ///< The entry of the directory `inode` that changes; empty for a file.
 };
 
 }  // namespace mayfly::staging

@@ -42,49 +42,47 @@ Task<Status> DirectoryLock::call_all_nodes(std::function<Task<Status>(NodeId)> c
 }
 
 template <typename Request>
-Task<Result<std::vector<CutTrigger>>> DirectoryLock::collect_triggers(const Request& request) {
-  std::vector<CutTrigger> triggers;
+Task<Result<typename Request::Reply>> DirectoryLock::collect_replies(const Request& request) {
+  typename Request::Reply items;
   CO_RETURN_IF_ERROR(co_await call_all_nodes([&](NodeId node) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto reply, co_await environment_.endpoint.call(
                                               node, request, make_call_options(environment_)));
-    triggers.insert(triggers.end(), reply.begin(), reply.end());
+    items.insert(items.end(), reply.begin(), reply.end());
     co_return {};
   }));
-  co_return triggers;
+  co_return items;
 }
 
 Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
-    std::vector<std::string> result_paths) {
+    std::vector<std::string> result_paths, bool has_declarations) {
   const LockDirectory request{round_, environment_.membership.get_lease_id(), checkpoint_.marker,
-                              std::move(result_paths)};
-  CO_ASSIGN_OR_RETURN(std::vector<CutTrigger> triggers, co_await collect_triggers(request));
+                              std::move(result_paths), has_declarations};
+  CO_ASSIGN_OR_RETURN(std::vector<CutTrigger> triggers, co_await collect_replies(request));
   if (std::ranges::count(triggers, CutTrigger::Kind::kStart, &CutTrigger::kind) == 0)
     co_return triggers;
   const CompleteMarkers completion{round_};
   const TimePoint start_time = environment_.executor.get_time();
-  Result<std::vector<CutTrigger>> completed = co_await collect_triggers(completion);
+  Result<std::vector<CutTrigger>> completed = co_await collect_replies(completion);
   marker_wait_duration_ = environment_.executor.get_time() - start_time;
   co_return completed;
 }
 
 Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {
-  do {
+  while (!inodes.empty()) {
     const auto part = inodes.first(std::min(inodes.size(), kInodesPerCall));
     inodes = inodes.subspan(part.size());
     const WatchInodes request{round_, {part.begin(), part.end()}};
     CO_RETURN_IF_ERROR(co_await call_all_nodes([&](NodeId node) {
       return environment_.endpoint.call(node, request, make_call_options(environment_));
     }));
-  } while (!inodes.empty());
+  }
   co_return {};
 }
 
-Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inodes,
-                                                           const Snapshot* committed) {
+Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inodes) {
   std::vector<WatchedInode> watched_inodes;
   for (size_t scan_count = 0; scan_count < kMaxScanCount; ++scan_count) {
-    Result<CheckpointScan> scan =
-        co_await scan_checkpoint(environment_.file_system, checkpoint_, committed);
+    Result<CheckpointScan> scan = co_await scan_checkpoint(environment_.file_system, checkpoint_);
     if (scan.get_code() == kConflict) continue;
     CO_RETURN_IF_ERROR(scan);
     std::vector<WatchedInode> inodes = list_inodes(*scan);
@@ -95,7 +93,10 @@ Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inod
   co_return Error{kConflict, "it keeps changing"};
 }
 
-Task<Status> DirectoryLock::confirm_lock() { return watch_inodes({}); }
+Task<Result<std::vector<FileId>>> DirectoryLock::confirm_lock() {
+  const ConfirmLock request{round_};
+  co_return co_await collect_replies(request);
+}
 
 Task<> DirectoryLock::release_lock(UnlockDirectory::Outcome outcome) {
   const UnlockDirectory request{round_, outcome};
@@ -116,19 +117,11 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
   const std::vector<NodeId> holders = get_plan_holders(environment);
   std::ignore =
       co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
-        auto next_path = cut.unclosed_paths.begin();
-        for (auto next = cut.entries.begin();
-             next != cut.entries.end() || next_path != cut.unclosed_paths.end();) {
-          ReplicateCut request{{store_path, cut.serial},
-                               cut.directory_mode,
-                               cut.entries.size() + cut.unclosed_paths.size(),
-                               cut.first_passes};
+        for (auto next = cut.entries.begin(); next != cut.entries.end();) {
+          ReplicateCut request{
+              {store_path, cut.serial}, cut.directory_mode, cut.entries.size(), cut.first_passes};
           for (; next != cut.entries.end() && request.entries.size() < kEntriesPerCall; ++next) {
             request.entries.push_back({next->first, next->second});
-          }
-          while (next_path != cut.unclosed_paths.end() &&
-                 request.entries.size() + request.unclosed_paths.size() < kEntriesPerCall) {
-            request.unclosed_paths.push_back(*next_path++);
           }
           if (!co_await environment.endpoint.call(holders[index], request,
                                                   make_call_options(environment)))

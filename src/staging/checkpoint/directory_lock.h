@@ -20,22 +20,23 @@ class DirectoryLock {
   DirectoryLock(const StagingEnvironment& environment, const Transfer& checkpoint, uint64_t serial)
       : environment_(environment), checkpoint_(checkpoint), round_{checkpoint.store_path, serial} {}
 
-  Task<Result<std::vector<CutTrigger>>> acquire_lock(std::vector<std::string> result_paths);
+  Task<Result<std::vector<CutTrigger>>> acquire_lock(std::vector<std::string> result_paths,
+                                                     bool has_declarations);
 
   /// Returns a scan during which all inodes that `list_inodes` returns for it were watched. It is
-  /// the state of one instant if `confirm_lock` then succeeds. See `scan_checkpoint` for
-  /// `committed`.
-  Task<Result<CheckpointScan>> scan_directory(InodeLister list_inodes, const Snapshot* committed);
+  /// the state of one instant if `confirm_lock` then succeeds.
+  Task<Result<CheckpointScan>> scan_directory(InodeLister list_inodes);
 
   /// Returns how long `acquire_lock` has waited for the program to complete its markers.
   Duration get_marker_wait_duration() const { return marker_wait_duration_; }
 
-  Task<Status> confirm_lock();
+  /// Returns the files that the nodes list for `ConfirmLock`.
+  Task<Result<std::vector<FileId>>> confirm_lock();
   Task<> release_lock(UnlockDirectory::Outcome outcome);
 
  private:
   template <typename Request>
-  Task<Result<std::vector<CutTrigger>>> collect_triggers(const Request& request);
+  Task<Result<typename Request::Reply>> collect_replies(const Request& request);
   Task<Status> call_all_nodes(std::function<Task<Status>(NodeId)> call_node);
   Task<Status> watch_inodes(std::span<const WatchedInode> inodes);
 

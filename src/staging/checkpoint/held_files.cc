@@ -114,13 +114,6 @@ Snapshot HeldFiles::find_entries(FileId file) const {
   return entries;
 }
 
-void HeldFiles::update_entries(const Snapshot& entries) {
-  for (auto& [key, held] : files_) {
-    if (const auto found = entries.find(key.second); found != entries.end())
-      held.entry = found->second;
-  }
-}
-
 std::optional<FileId> HeldFiles::find_clone(const std::string& path,
                                             const SnapshotEntry& entry) const {
   const auto found = files_.find({entry.contents.file, path});

@@ -16,8 +16,6 @@ class HeldFiles {
   HeldFiles(WorkerContext& context, Attempt& attempt, ProtectionCheck is_protected = nullptr)
       : context_(context), attempt_(attempt), is_protected_(std::move(is_protected)) {}
 
-  bool has_protection_check() const { return is_protected_ != nullptr; }
-
   /// Opens each of `files` that is not held yet, or reads its target if it is a symlink. Fails with
   /// kFileNotClosed if one no longer exists.
   Task<Status> open_files(const Snapshot& files);
@@ -28,9 +26,6 @@ class HeldFiles {
 
   /// Returns the held entries of `file`.
   Snapshot find_entries(FileId file) const;
-
-  /// Replaces the held entries with their later versions in `entries`, which may lack some.
-  void update_entries(const Snapshot& entries);
 
   std::optional<FileId> find_clone(const std::string& path, const SnapshotEntry& entry) const;
 

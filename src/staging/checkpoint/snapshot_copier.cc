@@ -81,7 +81,7 @@ Task<Result<VerifiedCopy>> copy_snapshot_file(WorkerContext& context, Attempt& a
       !is_known_empty && work.entry.type == EntryType::kRegular && (is_cloning || !work.clone);
   const auto check_original = [&] {
     if (work.is_protected) return check_open_file(file_system, contents, std::nullopt);
-    return work.entry.is_log
+    return work.entry.unsynced_serial != 0
                ? check_open_file(file_system, contents, work.entry.attributes.mtime_ns)
                : check_contents(file_system, contents);
   };

@@ -1,17 +1,20 @@
 #include "staging/checkpoint/watching_file_system.h"
 
+#include "base/task_group.h"
 #include "fs/api/forwarding_file_system.h"
-#include "staging/checkpoint/tail_tracker.h"
 
 namespace mayfly::staging {
 namespace {
 
 using Kind = CutTrigger::Kind;
+using PlanQuery = std::function<Task<Result<StageOutPlan>>()>;
 
 class WatchingFileSystem final : public ForwardingFileSystem {
  public:
-  WatchingFileSystem(FileSystem& target, CheckpointWatches& watches)
-      : ForwardingFileSystem(target), watches_(watches) {}
+  WatchingFileSystem(FileSystem& target, CheckpointWatches& watches, PlanQuery query_plan)
+      : ForwardingFileSystem(target), watches_(watches), query_plan_(std::move(query_plan)) {
+    watches.set_unwritten_file_lister([this] { return list_unwritten_files(); });
+  }
 
   Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
     return run_lookup(&FileSystem::look_up, directory, std::move(name));
@@ -34,11 +37,6 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
-    // The mark does not name its handle, so the tail may belong to another writer.
-    if (change.marks_killed_writer && count_writers(file) == 1)
-      change.unsynced_tail = tails_.get_tail(file);
-    if (change.size) tails_.record_other_change(file, change.size);
-    if (change.mtime_ns) co_await announce_change({file});
     const bool is_touch = change.mtime_ns && !change.size;
     if (is_touch) co_await start_marker({file});
     Result<Attributes> result =
@@ -46,7 +44,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
                               [&] { return get_target().set_attributes(file, change); });
     if (is_touch && !result) transfer_marker({file}, std::nullopt);
     if (result && is_touch && result->type != FileType::kDirectory) {
-      co_await wait_for_rounds({file, Kind::kMarker});
+      co_await complete_marker({file, Kind::kMarker});
     }
     co_return result;
   }
@@ -92,20 +90,16 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
-    const Status status = co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+    co_return co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
       return get_target().rename_entry(directory, name, new_directory, new_name, may_replace);
     });
-    record_removal({directory, name});
-    co_return status;
   }
 
   Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
                              std::string new_name, FileId expected) override {
-    const Status status = co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+    co_return co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
       return get_target().replace_entry(directory, name, new_directory, new_name, expected);
     });
-    record_removal({directory, name});
-    co_return status;
   }
 
   Task<Status> remove_directory_if(FileId directory, std::string name, FileId expected) override {
@@ -171,7 +165,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
       }
       if (!options.is_writable && opened->attributes.size == 0) {
         handles_.erase(opened->handle);  // No write can follow.
-        co_await wait_for_rounds({opened->attributes.id, Kind::kMarker});
+        co_await complete_marker({opened->attributes.id, Kind::kMarker});
       } else if (handles_[opened->handle].state == HandleState::kSynced) {
         transfer_marker({opened->attributes.id}, std::nullopt);
       }
@@ -187,71 +181,67 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
-    if (const std::optional<FileId> file = find_watched_file(handle); file && !bytes.empty())
-      tails_.record_write(*file, handle, {offset, offset + bytes.size()}, false);
-    return run_write(handle, offset, bytes.size(), !bytes.empty(),
+    return run_write(handle, offset, !bytes.empty(),
                      [=, this] { return get_target().write_file(handle, offset, bytes); });
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file);
-    return run_write(handle, offset, bytes.size(), true, [=, this, &mask] {
+    return run_write(handle, offset, true, [=, this, &mask] {
       return get_target().write_masked_bytes(handle, offset, bytes, mask);
     });
   }
 
   Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
                              WriteCondition condition) override {
-    if (const std::optional<FileId> file = find_watched_file(handle); file && condition.mask) {
-      tails_.record_other_change(*file);
-    } else if (file && !bytes.empty()) {
-      tails_.record_write(*file, handle, {offset, offset + bytes.size()}, false);
-    }
-    return run_write(handle, offset, bytes.size(), !bytes.empty(), [=, this] {
+    return run_write(handle, offset, !bytes.empty(), [=, this] {
       return get_target().write_file_if(handle, offset, bytes, condition);
     });
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
                                      std::optional<ByteRange>* stored_prefix) override {
-    const std::optional<FileId> file = find_watched_file(handle);
-    return run_write(handle, kNoOffset, 0, true, [=, this] {
-      return file ? append_and_track(*file, handle, bytes, stored_prefix)
-                  : get_target().append_file(handle, bytes, stored_prefix);
-    });
+    return run_write(handle, kNoOffset, true,
+                     [=, this] { return get_target().append_file(handle, bytes, stored_prefix); });
   }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
-    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file);
-    return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, 0, true,
+    return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, true,
                      [=, this] { return get_target().allocate_range(handle, allocation); });
   }
 
   Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
-    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file, change.size);
-    return run_write(handle, 0, 0, change.size != 0,
+    return run_write(handle, 0, change.size != 0,
                      [=, this] { return get_target().truncate_file(handle, change); });
   }
 
   Task<Status> flush_file(FileHandle handle) override {
-    return run_sync(&FileSystem::flush_file, handle, false);
+    return run_sync(&FileSystem::flush_file, handle, SyncKind::kFlush);
   }
 
   Task<Status> flush_last_descriptor(FileHandle handle) override {
-    return run_sync(&FileSystem::flush_last_descriptor, handle, false);
+    return run_sync(&FileSystem::flush_last_descriptor, handle, SyncKind::kComplete);
   }
 
   Task<Status> sync_file(FileHandle handle) override {
-    if (const auto found = handles_.find(handle); found != handles_.end()) {
+    if (const auto found = handles_.find(handle); found != handles_.end())
       adopt_writes(found->second);
-      tails_.record_sync(found->second.file);
-    }
-    return run_sync(&FileSystem::sync_file, handle, false);
+    return run_sync(&FileSystem::sync_file, handle, SyncKind::kComplete);
   }
 
   Task<Status> close_file(FileHandle handle) override {
-    return run_sync(&FileSystem::close_file, handle, true);
+    return run_sync(&FileSystem::close_file, handle, SyncKind::kRelease);
+  }
+
+  Task<Status> declare_checkpoint() override {
+    // A node that has just joined lacks some watches.
+    CO_ASSIGN_OR_RETURN(StageOutPlan plan, co_await query_plan_());
+    std::erase_if(plan.transfers, std::not_fn(&Transfer::is_checkpoint));
+    if (plan.transfers.empty()) co_return Error{ENOENT, "the store has no job with a --checkpoint"};
+    co_return co_await run_concurrently(
+        plan.transfers.size(), plan.transfers.size(), [&](size_t index) {
+          return watches_.get_watch(plan.transfers[index].store_path).declare_instant();
+        });
   }
 
  private:
@@ -260,6 +250,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   using LookupMethod = decltype(&FileSystem::look_up);
   using SyncMethod = decltype(&FileSystem::sync_file);
 
+  enum class SyncKind : uint8_t {
+    kFlush,     ///< The close of a descriptor that may have a duplicate.
+    kComplete,  ///< An fsync, or the close of the last descriptor.
+    kRelease,
+  };
   enum class HandleState : uint8_t {
     kSynced,
     kEmptied,      ///< It has created or truncated the file, and has not written since.
@@ -270,8 +265,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     FileId file;
     HandleState state = HandleState::kSynced;
     bool is_writer = false;
-    uint64_t end_offset = 0;  ///< The file's size at the open, or the end of its highest write.
-    std::optional<Kind> reported_kind;          ///< See `CheckpointWatch::set_handle_state`.
+    bool is_unwritten = false;                  ///< See `ConfirmLock`.
     std::optional<uint64_t> created_entry_key;  ///< Set if it has created the file.
   };
   using MarkedSerials = std::vector<std::pair<CheckpointWatch*, uint64_t>>;
@@ -290,40 +284,15 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   void add_handle(const OpenedFile& opened, OpenOptions options, bool is_emptied) {
     handles_[opened.handle] = {opened.attributes.id,
                                is_emptied ? HandleState::kEmptied : HandleState::kSynced,
-                               options.is_writable || is_emptied, opened.attributes.size};
-    if (options.is_writable && !is_emptied) set_handle_state(opened.handle, Kind::kIdleHandle);
-    if (options.is_writable && has_watches())
-      tails_.record_open(opened.attributes.id, opened.handle, opened.attributes.size);
+                               options.is_writable || is_emptied, options.is_writable};
   }
 
-  std::optional<FileId> find_watched_file(FileHandle handle) const {
-    const auto found = has_watches() ? handles_.find(handle) : handles_.end();
-    return found == handles_.end() ? std::nullopt : std::optional(found->second.file);
-  }
-
-  ptrdiff_t count_writers(FileId file) const {
-    return std::ranges::count_if(handles_, [&](const auto& item) {
-      return item.second.file == file && item.second.is_writer;
-    });
-  }
-
-  Task<Result<uint64_t>> append_and_track(FileId file, FileHandle handle,
-                                          std::span<const std::byte> bytes,
-                                          std::optional<ByteRange>* stored_prefix) {
-    const Result<uint64_t> offset = co_await get_target().append_file(handle, bytes, stored_prefix);
-    if (offset) {
-      tails_.record_write(file, handle, {*offset, *offset + bytes.size()}, true);
-    } else if (stored_prefix != nullptr && *stored_prefix && (*stored_prefix)->get_length() > 0) {
-      tails_.record_write(file, handle, **stored_prefix, true);
+  std::vector<FileId> list_unwritten_files() const {
+    std::vector<FileId> files;
+    for (const auto& [handle, tracked] : handles_) {
+      if (tracked.is_unwritten) files.push_back(tracked.file);
     }
-    co_return offset;
-  }
-
-  void set_handle_state(FileHandle handle, std::optional<Kind> kind) {
-    TrackedHandle& tracked = handles_.at(handle);
-    if (std::exchange(tracked.reported_kind, kind) == kind) return;
-    for (auto& [path, watch] : watches_.get_watches())
-      watch.set_handle_state(handle, tracked.file, kind);
+    return files;
   }
 
   /// Returns the watches whose removals may wait for results, with their latest rounds.
@@ -347,14 +316,6 @@ class WatchingFileSystem final : public ForwardingFileSystem {
         co_await get_target().look_up_for_opening(entry.inode, std::string(entry.name));
     if (existing.get_code() == ENOENT)
       record_new_entry(serials, ResultTracker::make_entry_key(entry.inode, entry.name));
-  }
-
-  void record_removal(MutationTarget entry) {
-    for (auto& [path, watch] : watches_.get_watches()) watch.record_removal(entry);
-  }
-
-  Task<> announce_change(MutationTarget target) {
-    for (auto& [path, watch] : watches_.get_watches()) co_await watch.announce_change(target);
   }
 
   Task<> start_marker(MutationTarget target, bool is_directory = false) {
@@ -384,8 +345,8 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     co_return status.get_code() == ENOENT ? Status() : status;
   }
 
-  Task<> wait_for_rounds(CutTrigger trigger) {
-    for (auto& [path, watch] : watches_.get_watches()) co_await watch.wait_for_round(trigger);
+  Task<> complete_marker(CutTrigger trigger) {
+    for (auto& [path, watch] : watches_.get_watches()) co_await watch.complete_marker(trigger);
   }
 
   Task<Result<Attributes>> run_lookup(LookupMethod method, FileId directory, std::string name) {
@@ -413,7 +374,6 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   std::invoke_result_t<Call> set_entry(MutationTarget entry, MutationTarget source, Call call) {
     if (!source.name.empty()) CO_RETURN_IF_ERROR(co_await wait_before_rename(source, entry));
     co_await record_entry_if_free(entry);
-    co_await announce_change(entry);
     bool is_directory = false;
     if (!source.name.empty() && is_watched(entry)) {
       const Result<Attributes> moved =
@@ -429,17 +389,14 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const Result<Attributes> file =
         co_await look_up_for_opening(entry.inode, std::string(entry.name));
     transfer_marker(entry, file ? std::optional(file->id) : std::nullopt);
-    if (file) co_await wait_for_rounds({file->id, Kind::kMarker});
+    if (file) co_await complete_marker({file->id, Kind::kMarker});
     co_return result;
   }
 
   template <typename Call>
   Task<Status> remove_entry(MutationTarget entry, Call call) {
     CO_RETURN_IF_ERROR(co_await wait_for_saved_results(entry));
-    co_await announce_change(entry);
-    const Status status = co_await run_mutation(WatchedMutation(entry), kNoOffset, call);
-    record_removal(entry);
-    co_return status;
+    co_return co_await run_mutation(WatchedMutation(entry), kNoOffset, call);
   }
 
   Task<Result<OpenedFile>> open_and_track(FileId file, OpenOptions options) {
@@ -459,29 +416,26 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   template <typename Call>
-  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, uint64_t length,
-                                       bool has_data, Call call) {
-    return has_watches() ? watch_write(handle, offset, length, has_data, std::move(call)) : call();
+  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, bool has_data,
+                                       Call call) {
+    return has_watches() ? watch_write(handle, offset, has_data, std::move(call)) : call();
   }
 
   template <typename Call>
-  std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, uint64_t length,
-                                         bool has_data, Call call) {
+  std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, bool has_data,
+                                         Call call) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
     const FileId file = found->second.file;
-    if (offset != kNoOffset && offset != found->second.end_offset) {
-      set_handle_state(handle, Kind::kOverwrite);
-    } else if (found->second.reported_kind == Kind::kIdleHandle) {
-      set_handle_state(handle, std::nullopt);
-    }
-    if (length != 0) found->second.end_offset = std::max(found->second.end_offset, offset + length);
     if (found->second.state != HandleState::kWritten) {
       found->second.state = has_data ? HandleState::kWritten : HandleState::kEmptied;
-      if (has_data) co_await announce_change({file});
       co_await start_marker({file});
     }
-    co_return co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
+    auto result = co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
+    // From here on, the inode shows that the file is unclosed.
+    if (const auto written = handles_.find(handle); result && has_data && written != handles_.end())
+      written->second.is_unwritten = false;
+    co_return result;
   }
 
   /// An fsync covers the writes of all handles of its file.
@@ -495,50 +449,39 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     }
   }
 
-  Task<Status> run_sync(SyncMethod method, FileHandle handle, bool releases_handle) {
+  Task<Status> run_sync(SyncMethod method, FileHandle handle, SyncKind kind) {
+    const bool releases_handle = kind == SyncKind::kRelease;
     using enum HandleState;
     const auto call = [&] { return (get_target().*method)(handle); };
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
-    const auto [file, state, is_writer, end_offset, reported_kind, created_entry_key] =
-        found->second;
+    const auto [file, state, is_writer, is_unwritten, created_entry_key] = found->second;
     found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
-    if (is_writer) tails_.record_sync(file);
-    if (releases_handle) {
-      handles_.erase(found);
-      tails_.record_release(file, handle);
-    }
+    found->second.is_unwritten = is_unwritten && kind == SyncKind::kFlush;
+    if (releases_handle) handles_.erase(found);
     if (created_entry_key && (state == kWritten || state == kEmptied))
       record_new_entry(get_marked_serials(), *created_entry_key);
-    if (state == kEmptied) co_await announce_change({file});
-    const Status status = co_await run_mutation(WatchedMutation({file}), kNoOffset, call);
-    if (releases_handle) {
-      for (auto& [path, watch] : watches_.get_watches()) watch.set_handle_state(handle, file, {});
-    } else if (const auto synced = handles_.find(handle); status && synced != handles_.end() &&
-                                                          synced->second.state != kWritten &&
-                                                          reported_kind == Kind::kOverwrite) {
-      set_handle_state(handle, std::nullopt);
-    }
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await run_mutation(WatchedMutation({file}), kNoOffset, call));
     if (state == kWritten || state == kEmptied) {
       const bool is_complete = state == kWritten || releases_handle;
-      co_await wait_for_rounds({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});
+      co_await complete_marker({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});
     } else if (releases_handle && is_writer) {
-      co_await wait_for_rounds({file, Kind::kClose});
+      co_await complete_marker({file, Kind::kRelease});
     }
     co_return {};
   }
 
   CheckpointWatches& watches_;
+  const PlanQuery query_plan_;
   absl::flat_hash_map<FileHandle, TrackedHandle> handles_;
-  TailTracker tails_;
 };
 
 }  // namespace
 
 std::unique_ptr<FileSystem> create_watching_file_system(FileSystem& file_system,
-                                                        CheckpointWatches& watches) {
-  return std::make_unique<WatchingFileSystem>(file_system, watches);
+                                                        CheckpointWatches& watches,
+                                                        PlanQuery query_plan) {
+  return std::make_unique<WatchingFileSystem>(file_system, watches, std::move(query_plan));
 }
 
 }  // namespace mayfly::staging

@@ -14,8 +14,6 @@ constexpr Duration kMaxEstimateInterval = 2min;
 /// Left for the final stage-out, and for errors of the estimate.
 constexpr Duration kUrgencyMargin = 2min;
 constexpr int kUrgencyFactor = 2;
-/// NTP slews each of two steady clocks by at most 500 ppm.
-constexpr int kClockDriftDivisor = 1000;
 
 struct SetDrainPhase {
   static constexpr std::string_view kName = "staging.SetDrainPhase";
@@ -86,7 +84,8 @@ class Drain::Leader {
     for (const CheckpointDrain& checkpoint : checkpoints_) {
       if (!checkpoint.get_error().empty()) state.error = checkpoint.get_error();
       if (!checkpoint.get_uncommitted_paths().empty()) {
-        state.uncommitted_files.push_back({index, checkpoint.get_uncommitted_paths()});
+        state.uncommitted_files.push_back(
+            {index, checkpoint.get_uncommitted_paths(), checkpoint.lacks_only_logs()});
       }
       ++index;
     }
@@ -247,19 +246,6 @@ Task<Result<DrainState>> Drain::serve_request(AdvanceDrain request) {
   co_return co_await leader->wait_for_state(request);
 }
 
-void Drain::record_termination_signal() {
-  if (!signal_time_ns_) signal_time_ns_ = environment_.executor.get_time().time_since_epoch() / 1ns;
-}
-
-// A heartbeat arrives after it is sent, so no write that precedes a signal seems to follow it.
-void Drain::record_heartbeat() {
-  if (!plan_ || !plan_->send_time_ns) return;
-  const TimePoint now = environment_.executor.get_time();
-  const Duration offset = now.time_since_epoch() - Duration(*plan_->send_time_ns);
-  const Duration drift = (now - std::exchange(heartbeat_time_, now)) / kClockDriftDivisor;
-  owner_clock_offset_ = std::min(offset, owner_clock_offset_.value_or(offset) + drift);
-}
-
 void Drain::set_phase(DrainPhase phase) {
   if (phase <= phase_) return;
   if (std::exchange(phase_, phase) == DrainPhase::kIdle) {
@@ -269,14 +255,7 @@ void Drain::set_phase(DrainPhase phase) {
 }
 
 void Drain::update_leader() {
-  if (leader_ && plan_) {
-    StageOutPlan& plan = leader_->get_context().plan;
-    plan.end_time_ns = plan_->end_time_ns;
-    plan.command_ending = plan_->command_ending;
-    if (plan.command_ending.signal_time_ns && owner_clock_offset_)
-      *plan.command_ending.signal_time_ns += owner_clock_offset_->count();
-    if (signal_time_ns_) plan.command_ending.record_signal(*signal_time_ns_);
-  }
+  if (leader_ && plan_) leader_->get_context().plan.end_time_ns = plan_->end_time_ns;
   // A predecessor on this node has ended first, so that the two do not write the same files.
   if (leader_ && leader_->has_ended() && !leader_->get_context().is_active()) leader_.reset();
   if (leader_ || phase_ == DrainPhase::kIdle || phase_ == DrainPhase::kAbandoned ||

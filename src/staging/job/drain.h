@@ -20,12 +20,6 @@ class Drain {
   /// Passes `request` to all holders, and returns the leader's answer.
   Task<Result<DrainState>> advance_drain(AdvanceDrain request);
 
-  /// A scheduler may signal the steps, this node's among them, long before `mayfly run`.
-  void record_termination_signal();
-
-  /// Notes that a new version of the plan has just arrived.
-  void record_heartbeat();
-
  private:
   class Leader;
 
@@ -45,10 +39,6 @@ class Drain {
   MountHandover handover_{environment_, worker_.get_locks(),
                           worker_.get_scheduler().get_hang_detector()};
   DrainPhase phase_ = DrainPhase::kIdle;
-  std::optional<int64_t> signal_time_ns_;
-  /// An upper bound of this node's steady clock minus the owner's, as of `heartbeat_time_`.
-  std::optional<Duration> owner_clock_offset_;
-  TimePoint heartbeat_time_;
   std::shared_ptr<Leader> leader_;
   std::shared_ptr<void> role_;  ///< See `MountHandover::begin_role`.
 };

@@ -40,7 +40,7 @@ class DrainContext {
 
   const StagingEnvironment& environment;
   Worker& worker;
-  StageOutPlan plan;  ///< Only its end time and `command_ending` change.
+  StageOutPlan plan;  ///< Only its end time changes.
   Condition changed;  ///< The phase, or the state that `mayfly run` waits for.
   uint64_t progress_count = 0;
 

@@ -29,6 +29,7 @@ struct DrainMessage {
 struct UncommittedFiles {
   uint32_t checkpoint_index = 0;   ///< Among the checkpoints of the plan.
   std::vector<std::string> paths;  ///< "" stands for the whole directory.
+  bool are_logs = false;           ///< Once they are saved as partial, they do not fail the job.
 };
 
 /// The outcome of `AdvanceDrain::saves_backlog`.

@@ -80,6 +80,12 @@ class FinalStageOut {
   Task<StageOutOutcome> run_phases() {
     add_states(co_await end_drain(plan_, driver_, wait_));
     co_await copy_to_archive();
+    for (; !states_.empty() && states_.back().are_logs && states_.back().is_saved;
+         states_.pop_back()) {
+      driver_.show_message(fmt::format(
+          "stage-out: what was logged after the last commit is in {:?}",
+          get_partial_directory(states_.back().transfer.archive_directory, plan_.policy)));
+    }
     for (TransferState& state : states_) {
       if (state.needs_listing) co_await list_missing_files(state);
       co_await confirm_publication(state);
@@ -115,6 +121,7 @@ class FinalStageOut {
     PathSelection selection;         ///< For a partial transfer: what it saves.
     bool needs_listing = false;      ///< No pass has covered the whole tree.
     bool has_retried_paths = false;  ///< The last pass to the archive covered only some paths.
+    bool are_logs = false;           ///< See `UncommittedFiles`.
     bool is_saved = false;           ///< For a partial transfer: a pass has saved all of it.
     bool is_published = false;  ///< A job for the whole tree has left no precopy that is needed.
   };
@@ -139,6 +146,7 @@ class FinalStageOut {
           states_.emplace_back(redirect_transfer(checkpoint, checkpoint.archive_directory),
                                TransferLedger(checkpoint.archive_directory));
       state.transfer.is_partial = true;
+      state.are_logs = files.are_logs;
       for (const std::string& path : files.paths)
         MAYFLY_CHECK(state.selection.add_path(path).is_ok());
     }

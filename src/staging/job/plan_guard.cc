@@ -73,14 +73,12 @@ Task<Status> PlanGuard::renew_plan(RenewPlan request) {
 }
 
 void PlanGuard::record_event(JobEvent event) {
-  if (event == JobEvent::kTerminationSignal) drain_.record_termination_signal();
   detector_.record_event(event, environment_.executor.get_time(), state_.ending_policy);
 }
 
 void PlanGuard::merge_state(PlanState state) {
   if (state.version <= state_.version) return;
   state_ = std::move(state);
-  drain_.record_heartbeat();
   detector_.record_heartbeat();
   if (!std::exchange(is_monitoring_, true)) environment_.executor.spawn(monitor_owner());
 }

@@ -114,10 +114,7 @@ class HeartbeatThread final : public PlanHeartbeat {
       ASSIGN_OR_RETURN(channel_, connector_.open_channel(node_, kReplyTimeout));
     }
     ++request_.sequence;
-    if (request_.plan) {
-      request_.plan->end_time_ns = end_time_ns_;
-      request_.plan->send_time_ns = std::chrono::steady_clock::now().time_since_epoch() / 1ns;
-    }
+    if (request_.plan) request_.plan->end_time_ns = end_time_ns_;
     return call_session(channel_, request_, kReplyTimeout);
   }
 

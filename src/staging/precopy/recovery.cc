@@ -3,6 +3,7 @@
 #include "staging/archive/path_aliases.h"
 #include "staging/checkpoint/checkpoint_check.h"
 #include "staging/checkpoint/checkpoint_commit.h"
+#include "staging/checkpoint/commit_selection.h"
 #include "staging/checkpoint/control_links.h"
 #include "staging/job/job_lock.h"
 #include "staging/precopy/hidden_names.h"
@@ -69,7 +70,7 @@ class Recovery {
     }
     RETURN_IF_ERROR(directory.create_fence(archive_));
     RETURN_IF_ERROR(directory.remove_other_fences(archive_));
-    ASSIGN_OR_RETURN(const std::optional<Manifest> manifest, directory.load_manifest(archive_));
+    ASSIGN_OR_RETURN(std::optional<Manifest> manifest, directory.load_manifest(archive_));
     if (manifest && !manifest->operations.empty()) {
       for (const ArchiveStep& step : directory.plan_application(*manifest)) {
         RETURN_IF_ERROR(run_archive_step(archive_, step, options_));
@@ -77,9 +78,11 @@ class Recovery {
       print_line(fmt::format("completed the last commit of {:?}", path));
     }
     RETURN_IF_ERROR(directory.remove_uncommitted_entries(archive_));
+    const Status selection = select_kept_commit(archive_, directory, manifest, options_);
     RETURN_IF_ERROR(remove_lock());
     if (!claim) RETURN_IF_ERROR(claim_checkpoint());
     RETURN_IF_ERROR(directory.remove_fence(archive_));
+    RETURN_IF_ERROR(selection);
     const Result<bool> has_files =
         manifest ? check_committed_files(archive_, path, *manifest, options_) : false;
     if (!has_files) checkpoint_status_ = has_files.get_error();
@@ -88,11 +91,8 @@ class Recovery {
     if (has_files && *has_files) {
       print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
                              format_count(manifest->copies.size(), "file")));
-      const std::string& previous_path = directory.get_previous_commit().get_path();
-      if (archive_.get_attributes(previous_path)) {
-        print_line(fmt::format("no declared marker ended it; {:?} reverts it to the commit before",
-                               previous_path));
-      }
+      if (archive_.get_attributes(directory.get_kept_commits().get_path(KeptCommit::kPrevious)))
+        print_line("`mayfly recover --commit previous` reverts it to the commit before");
     } else if (has_files) {
       print_line(fmt::format("{:?} has no committed file", path));
     }
@@ -395,6 +395,8 @@ Status recover_archive_directory(Archive& archive, const std::string& archive_di
                                  const RecoveryOptions& options) {
   Recovery recovery(archive, options);
   ASSIGN_OR_RETURN(const bool is_checkpoint, recovery.recover_checkpoint(archive_directory));
+  if (options.selected_commit && !is_checkpoint)
+    return make_error(ENOENT, "--commit needs a checkpoint, and {:?} is none", archive_directory);
   RETURN_IF_ERROR(recovery.find_stage_outs(archive_directory));
   if (is_checkpoint || recovery.has_stage_outs()) return recovery.recover_stage_outs();
   if (const auto entry = archive.get_attributes(archive_directory + "/."); !entry) {

@@ -12,6 +12,9 @@ enum class ReplacePolicy : uint8_t {
   kAll,
 };
 
+/// An earlier commit that a checkpoint directory keeps.
+enum class KeptCommit : uint8_t { kPrevious, kLastClean };
+
 struct RecoveryOptions {
   ReplacePolicy replace_policy = ReplacePolicy::kNone;
   bool ignores_locks = false;  ///< Takes a job without a heartbeat for ended.
@@ -27,7 +30,9 @@ struct RecoveryOptions {
   /// The archive directories to which the restarted job stages out what it restores from the
   /// checkpoint. A precopy below them is set aside if a file or directory is in its way.
   std::vector<std::string> restored_directories;
-  size_t thread_count = 32;  ///< They mostly wait for the archive.
+  PathFilter allowed_unclosed;                ///< See `Transfer`.
+  std::optional<KeptCommit> selected_commit;  ///< It replaces the checkpoint's last commit.
+  size_t thread_count = 32;                   ///< They mostly wait for the archive.
   std::FILE* output = stderr;
   ClientRuntime runtime = make_system_client_runtime();
 };

@@ -12,11 +12,12 @@ namespace {
 class Session final : public StagingSession {
  public:
   Session(const StagingEnvironment& environment, Coordinator& coordinator, PlanGuard& plan_guard,
-          const NodeQueries& queries)
+          const NodeQueries& queries, FileSystem& application_file_system)
       : environment_(environment),
         coordinator_(coordinator),
         plan_guard_(plan_guard),
-        queries_(queries) {}
+        queries_(queries),
+        application_file_system_(application_file_system) {}
   ~Session() override {
     if (job_) job_->request_cancellation();
   }
@@ -42,6 +43,9 @@ class Session final : public StagingSession {
     if (std::holds_alternative<QueryPlan>(*decoded)) {
       co_return encode(co_await queries_.query_plan()).bytes;
     }
+    if (std::holds_alternative<DeclareCheckpoint>(*decoded)) {
+      co_return encode(co_await application_file_system_.declare_checkpoint()).bytes;
+    }
     if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
     if (std::holds_alternative<CancelJob>(*decoded)) {
       co_return encode(co_await job_->cancel_and_fence()).bytes;
@@ -60,6 +64,7 @@ class Session final : public StagingSession {
   Coordinator& coordinator_;
   PlanGuard& plan_guard_;
   const NodeQueries& queries_;
+  FileSystem& application_file_system_;
   std::shared_ptr<CoordinatedJob> job_;
   std::shared_ptr<void> owner_token_;
 };
@@ -74,7 +79,8 @@ struct StagingService::Components {
   staging::PlanGuard plan_guard{environment, worker, coordinator};
   staging::NodeQueries queries{environment, plan_guard};
   std::unique_ptr<FileSystem> application_file_system =
-      staging::create_watching_file_system(environment.file_system, worker.get_context().watches);
+      staging::create_watching_file_system(environment.file_system, worker.get_context().watches,
+                                           [this] { return queries.query_plan(); });
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 
@@ -99,7 +105,8 @@ void StagingService::record_job_event(JobEvent event) {
 
 std::unique_ptr<StagingSession> StagingService::open_session() {
   return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
-                                            components_->plan_guard, components_->queries);
+                                            components_->plan_guard, components_->queries,
+                                            get_application_file_system());
 }
 
 }  // namespace mayfly

@@ -61,6 +61,11 @@ struct QueryPlan {
   using Reply = StageOutPlan;
 };
 
+/// Calls `FileSystem::declare_checkpoint`, which may take the I/O timeout.
+struct DeclareCheckpoint {
+  using Reply = Empty;
+};
+
 /// The error of a `RenewPlan` after the daemons have begun to end the job themselves.
 inline constexpr int kPlanTakenOver = EOWNERDEAD;
 
@@ -74,7 +79,7 @@ struct RenewPlan {
 };
 
 using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest, AdvanceDrain,
-                                    CancelJob, SurveyArchiveMounts, QueryPlan>;
+                                    CancelJob, SurveyArchiveMounts, QueryPlan, DeclareCheckpoint>;
 
 template <typename Request>
 Result<typename Request::Reply> decode_session_reply(const Result<std::string>& bytes) {

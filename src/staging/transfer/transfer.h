@@ -77,7 +77,6 @@ struct Transfer {
   /// Is set for the stage-outs of a job with a checkpoint. A renamed directory gets new precopies,
   /// because a commit may need the old ones under their names.
   bool has_committed_precopies = false;
-  uint64_t input_digest = 0;             ///< Of a checkpoint. See `compute_input_digest`.
   bool is_last_commit_outdated = false;  ///< A checkpoint's final state has not been committed.
   std::vector<PublicationScope> publication_scopes;
   std::optional<InputLayout> input_layout;  ///< Without it, symlinks are staged in verbatim.
@@ -108,24 +107,6 @@ struct StageOutPolicy {
   bool waits_until_job_end = false;
 };
 
-/// How COMMAND has ended, if it has not succeeded.
-struct CommandEnding {
-  /// Of the first termination signal, on the owner's steady clock. The drain converts it to its
-  /// own.
-  std::optional<int64_t> signal_time_ns;
-  bool has_exited = false;  ///< It has called `exit`, with any code.
-
-  void record_signal(int64_t time_ns) {
-    signal_time_ns = std::min(signal_time_ns.value_or(time_ns), time_ns);
-  }
-
-  /// Returns whether the program chose to end after a write at `time_ns`: it wrote in a termination
-  /// handler, or exited without any signal.
-  bool is_voluntary_after(int64_t time_ns) const {
-    return signal_time_ns ? time_ns > *signal_time_ns : has_exited;
-  }
-};
-
 /// What the daemons do if the process that owns the store disappears.
 struct StageOutPlan {
   std::vector<Transfer> transfers;
@@ -135,8 +116,6 @@ struct StageOutPlan {
   std::string unfinished_cause;  ///< Why the report must not verify; empty once COMMAND succeeded.
   int64_t end_time_ns =
       0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
-  CommandEnding command_ending;
-  std::optional<int64_t> send_time_ns;          ///< Of the heartbeat, on the owner's steady clock.
   std::string scheduler_job_id;                 ///< See `LockOwner`.
   uint32_t scheduler_restart_count = 0;         ///< How often that job has been requeued.
   std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.

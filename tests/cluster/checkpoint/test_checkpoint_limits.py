@@ -2,9 +2,7 @@
 
 import os
 import signal
-import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
@@ -232,39 +230,6 @@ sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
     assert (tmp_path / "results/slab").exists()
 
 
-@expect_failure("without a declared marker, a pause inside a generation is taken for its end")
-def test_generation_without_a_marker_is_not_mixed_with_the_next(run_job, tmp_path):
-    run_job("""
-for name in ["model", "optimizer"]:
-    Path("state", name).write_text("1" * 1000)
-wait_for_commit("optimizer", "1" * 1000)
-Path("state/model").write_text("2" * 1000)
-sys.exit(99)""")
-    assert (tmp_path / "state/model").read_text()[0] == "1"
-
-
-def test_documented_commands_revert_an_inferred_commit(run_job, tmp_path):
-    run_job("""
-for name in ["model", "optimizer"]:
-    Path("state", name).write_text("1" * 1000)
-wait_for_commit("optimizer", "1" * 1000)
-os.mkdir("next")
-for name in ["model", "added"]:
-    Path("next", name).write_text("2" * 1000)
-os.rename("state", "old")
-os.rename("next", "state")
-sys.exit(99)""")
-    state = tmp_path / "state"
-    assert sorted(path.name for path in state.glob("[!.]*")) == ["added", "model"]
-    manual = (Path(__file__).parents[3] / "docs/checkpoints.md").read_text()
-    commands = manual.split("cd ARCHIVE_DIR\n")[1].split("```")[0]
-    subprocess.run(["sh", "-ec", commands], cwd=state, check=True)
-    run_job("""
-assert {path.name: path.read_text()[0] for path in Path("state").iterdir()} == {
-    "model": "1", "optimizer": "1"}""")
-
-
-@expect_failure("without a declared marker, a file that was written once is taken for the marker")
 def test_generation_in_place_is_committed_after_a_file_that_was_written_once(run_job, tmp_path):
     run_job("""
 Path("state/model").write_text("1" * 1000)
@@ -275,7 +240,7 @@ sys.exit(99)""")
     assert (tmp_path / "state/model").read_text()[0] == "2"
 
 
-def test_inferred_commit_has_the_synced_records_of_a_log(store, spawn_job, tmp_path):
+def test_undeclared_commit_has_the_synced_records_of_a_log(store, spawn_job, tmp_path):
     job = spawn_job("""
 Path("state/journal").write_text("header" * 100)
 Path("state/DONE").write_text("1")
@@ -286,7 +251,7 @@ os.fsync(journal.fileno())
 journal.write(b"more")
 time.sleep(2)
 Path("state/DONE").write_text("2")
-time.sleep(300)""")
+time.sleep(300)""", "--allow-unclosed", "journal")
     wait_for_marker(tmp_path, "2")
     kill_job(store, job)
     assert "synced" in (tmp_path / "state/journal").read_text()
@@ -334,33 +299,6 @@ with open("state/DONE", "w"):
     Path("state/part0").write_text("1")
     sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert not (tmp_path / "state/DONE").exists()
-
-
-@expect_failure("only the release of its handle completes an empty marker")
-def test_empty_marker_that_an_idle_child_has_open_is_committed(store, spawn_job, tmp_path):
-    job = spawn_job("""
-with open("state/DONE", "w") as file:
-    child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
-print("closed", flush=True)
-time.sleep(300)""", "--checkpoint-marker", "DONE")
-    if job.stdout.readline() != "closed\n":
-        raise RuntimeError("the job has not closed its marker")
-    try:
-        wait_until((tmp_path / "state/DONE").exists, 3)
-    finally:
-        kill_job(store, job)
-
-
-@expect_failure("the lock ends 1 s after the creation of a marker that stays open")
-def test_part_that_follows_an_existing_marker_is_not_committed(run_job, tmp_path):
-    run_job("""
-Path("state/part").write_text("1")
-with open("state/DONE", "w") as marker:
-    marker.write("1")
-    if Path("state/DONE").exists():
-        Path("state/part").write_text("2")
-sys.exit(99)""", "--checkpoint-marker", "DONE")
-    assert [path.read_text() for path in tmp_path.glob("state/part")] in ([], ["1"])
 
 
 def test_cut_without_a_clone_does_not_cancel_the_running_commit(run_job, tmp_path):
@@ -425,7 +363,7 @@ os.wait()
 Path("state/DONE").write_text("1")
 sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert {path.name: path.read_text() for path in tmp_path.glob("state/[!.]*")} == {
-        "DONE": "1", "buffered": "closed", "flushed": "closed++"}
+        "DONE": "1", "buffered": "closed", "flushed": "closed++", "new": "++"}
 
 
 @pytest.mark.parametrize("path, expected_code", [("saved", 2), ("saved/logs", 2), ("saved2", 0)])

@@ -78,11 +78,14 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-def test_independent_workers_are_committed_with_whole_parts(store, tmp_path):
+def test_independent_workers_have_whole_parts_or_an_unclean_commit(store, tmp_path):
     archive = tmp_path / "archive"
     store.run_job(3, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE*", "--",
                   sys.executable, "-c", INDEPENDENT_WORKERS, archive, expected_code=None)
     assert int((archive / "DONE0").read_text()) >= 20
+    warning = store.run_cli("recover", archive).stderr
     for rank in range(6):
+        if f'"part{rank}"' in warning or f'"DONE{rank}"' in warning:
+            continue
         [step] = set((archive / f"part{rank}").read_text().split())
         assert int(step) - int((archive / f"DONE{rank}").read_text()) in (0, 1)

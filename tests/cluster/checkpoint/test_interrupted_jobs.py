@@ -96,8 +96,8 @@ class Night:
         return self.store.spawn_cli(
             "run", *self.store.get_options(NODE_COUNT), *self.archive_options,
             "--stage-out", "/results", self.results, "--checkpoint", "/checkpoint", self.checkpoint,
-            "--report", self.report, "--", sys.executable, checkpointing_job.__file__,
-            json.dumps(dataclasses.asdict(settings)), log.path)
+            *self.layout.options, "--report", self.report, "--", sys.executable,
+            checkpointing_job.__file__, json.dumps(dataclasses.asdict(settings)), log.path)
 
     def observe_archive(self, log):
         """Lets the job proceed once the generation at which it waits has been committed."""

@@ -50,6 +50,8 @@ def make_result(name):
 class Layout:
     """`directories` are the paths of one checkpoint directory on different nodes."""
 
+    options = ()  # Of `mayfly run`. A layout without a marker is whole at each clean instant.
+
     def __init__(self, settings, directories):
         self.settings = settings
         self.directories = directories
@@ -106,6 +108,8 @@ class GenerationDirectories(FilePerPartLayout):
 
 
 class RewrittenWithMarker(FilePerPartLayout):
+    options = ("--checkpoint-marker", "marker")
+
     def get_part_name(self, generation, index):
         return f"part-{index}"
 

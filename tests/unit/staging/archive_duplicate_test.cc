@@ -8,7 +8,7 @@ namespace mayfly {
 namespace {
 
 TEST(ArchiveDuplicateTest, CountsTowardsTheBandwidthLimit) {
-  MarkerCluster cluster({.marker = "", .limits = {.bytes_per_second = 100 * kKiB}});
+  MarkerCluster cluster({.limits = {.bytes_per_second = 100 * kKiB}});
   FileSystem& file_system = cluster.get_survivor();
   const std::string contents(200 * kKiB, 'a');
   cluster.save_file("old", contents);
@@ -16,13 +16,12 @@ TEST(ArchiveDuplicateTest, CountsTowardsTheBandwidthLimit) {
   ASSERT_EQ(cluster.get_checkpoint_after(20s)["old"], contents);
   std::optional<TimePoint> link_time;
   cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) -> Status {
-    if (operation.name != "link" || !operation.path.ends_with("/old")) return {};
+    if (operation.name != "link") return {};
     if (!link_time) link_time = cluster.get_simulation().get_time();
     return Error{EPERM};
   }});
   cluster.run_call(rename_store_file(file_system, "/state/old", "/state/new"));
   cluster.run_call(write_text_at(file_system, cluster.reopen_file("new"), 0, "x"));
-  cluster.get_simulation().run_for(2s);
   for (const char* name : {"old", "model", "DONE"}) cluster.save_file(name, "2");
   ASSERT_TRUE(cluster.get_simulation().run_until(
       [&] { return cluster.get_archive().get_attributes("/saved/new").is_ok(); }, 2min));

@@ -43,12 +43,7 @@ class CheckpointingProgram {
     EXPECT_GE(checkpoint["log"].size(), generation + 2U);
     EXPECT_EQ(checkpoint["log"].find_first_not_of('#'), std::string::npos);
     checkpoint.erase("log");
-    Contents expected = states_.at(generation);
-    const std::string removed_directory = fmt::format("{}/", generation - 1);
-    std::erase_if(expected, [&](const auto& item) {
-      return item.first.starts_with(removed_directory) && !checkpoint.contains(item.first);
-    });
-    EXPECT_TRUE(checkpoint == expected) << "generation " << generation;
+    EXPECT_TRUE(checkpoint == states_.at(generation)) << "generation " << generation;
     return generation;
   }
 
@@ -125,8 +120,9 @@ using CheckpointHabitsTest = testing::TestWithParam<uint64_t>;
 TEST_P(CheckpointHabitsTest, EveryRestartGetsAStateThatTheProgramHad) {
   const uint64_t seed = GetParam();
   const bool is_archive_slow = seed / 12 % 2 == 1;
-  MarkerCluster cluster(
-      {.seed = seed, .limits = is_archive_slow ? ArchiveLimits{10 * kKiB} : ArchiveLimits{}});
+  MarkerCluster cluster({.seed = seed,
+                         .limits = is_archive_slow ? ArchiveLimits{10 * kKiB} : ArchiveLimits{},
+                         .allowed_unclosed = "log"});
   Simulation& simulation = cluster.get_simulation();
   const auto step_clocks = [&] {
     for (uint32_t rank = 0; rank < 4; ++rank)

@@ -99,7 +99,8 @@ TEST(FailedJobTest, FailedFinalCommitLeavesTheDeletedResultsOfTheLastOne) {
   ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/slab")));
   ASSERT_TRUE(cluster.run_on_survivor(open_and_write_file(file_system, "/state/data", "2")));
   EXPECT_FALSE(cluster.finish_job());
-  EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"slab", "1"}}));
+  EXPECT_EQ(get_contents(cluster.recover_copy("/saved").get_tree("/output")),
+            (Contents{{"slab", "1"}}));
 }
 
 TEST(FailedJobTest, RestartPublishesACommittedResultThatHasJustLeftItsPath) {
@@ -582,7 +583,7 @@ TEST(SlowCommitTest, RemovalOfAResultAfterTheMarkerWaitsForItsPrecopy) {
   expect_rule_is_needed("removal_precedes_precopy", [] {
     ResultCluster cluster({20 * kKiB}, "step");
     remove_result_after_marker(cluster, 100 * kKiB);
-    EXPECT_EQ(cluster.get_archive().get_tree("/saved")["log"].contents, "12");
+    EXPECT_EQ(cluster.get_archive().get_tree("/saved")["log"].contents, "1");
     return testing::AssertionResult(cluster.get_results_after_kill().contains("slab"));
   });
 }

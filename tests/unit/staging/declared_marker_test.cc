@@ -1,9 +1,7 @@
 // Which states of a checkpoint with a declared marker are committed.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "staging/checkpoint/checkpoint_manifest.h"
 #include "staging/marker_cluster.h"
 
 namespace mayfly {
@@ -23,11 +21,6 @@ class DeclaredMarkerTest : public testing::Test, public MarkerCluster {
   Contents save_generation(const std::string& generation) {
     for (const char* name : {"part0", "part1", "DONE"}) save_file(name, generation);
     return {{"DONE", generation}, {"part0", generation}, {"part1", generation}};
-  }
-
-  void append_text(FileHandle handle, std::string_view text) {
-    EXPECT_TRUE(
-        run_on_survivor(get_survivor().append_file(handle, std::as_bytes(std::span(text)))));
   }
 
   void close_file(FileHandle handle) { run_call(get_survivor().close_file(handle)); }
@@ -65,7 +58,7 @@ TEST_F(DeclaredMarkerTest, RemovalOfTheCurrentGenerationIsNotCommitted) {
     run_call(remove_store_entry(get_survivor(), "/state/" + name));
     EXPECT_EQ(get_checkpoint_after(5s), expected);
   }
-  EXPECT_FALSE(finish_job(false));
+  EXPECT_TRUE(check_success(finish_job(false)));
   EXPECT_EQ(get_checkpoint_after(0s), expected);
 }
 
@@ -91,38 +84,22 @@ TEST(DeclaredMarkerEndTest, RemovalOfAnEarlierFileLeavesNothingUncommitted) {
       cluster.get_simulation().run_for(delay);
     }
     cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/model1"));
-    cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
     EXPECT_TRUE(check_success(cluster.finish_job(false)));
     Contents checkpoint = cluster.get_checkpoint_after(0s);
-    EXPECT_EQ(checkpoint["log"], "12");
+    EXPECT_EQ(checkpoint["DONE"], "2");
     EXPECT_TRUE(checkpoint.contains("model1"));
   }
 }
 
-TEST(ExpectedFailureTest, AppendIsNotCommittedWithoutTheRemovalBeforeIt) {
-  MarkerCluster cluster;
-  cluster.save_file("log", "1");
-  for (const std::string step : {"1", "2"}) {
-    cluster.save_file("model" + step, step);
-    cluster.save_file("DONE", step);
-    cluster.get_simulation().run_for(5s);
-  }
-  cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/model1"));
-  cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
-  Contents checkpoint = cluster.get_checkpoint_after(1min);
-  ASSERT_EQ(checkpoint["DONE"], "2");
-  const bool is_mixed = checkpoint["log"] == "12" && checkpoint.contains("model1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_mixed), "is_mixed");
-}
-
-TEST(DeclaredMarkerRemovalTest, GenerationThatIsRemovedWithItsMarkerLeavesTheCommit) {
-  MarkerCluster cluster({.marker = "DONE*"});
-  for (const char* name : {"model1", "DONE1", "model2", "DONE2"}) cluster.save_file(name, "x");
-  for (const char* path : {"/state/DONE1", "/state/model1"}) {
-    cluster.get_simulation().run_for(2s);
-    cluster.run_call(remove_store_entry(cluster.get_survivor(), path));
-  }
-  EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE2", "x"}, {"model2", "x"}}));
+TEST_F(DeclaredMarkerTest, NeitherARemovalNorAnAppendAfterTheMarkerIsCommitted) {
+  for (const char* name : {"log", "model1", "model2", "DONE"}) save_file(name, "1");
+  run_call(remove_store_entry(get_survivor(), "/state/model1"));
+  run_call(append_to_store_file(get_survivor(), "/state/log", "2"));
+  const Contents expected{{"DONE", "1"}, {"log", "1"}, {"model1", "1"}, {"model2", "1"}};
+  EXPECT_EQ(get_checkpoint_after(2min), expected);
+  EXPECT_TRUE(check_success(finish_job(false)));
+  EXPECT_EQ(get_checkpoint_after(0s), expected);
+  EXPECT_EQ(get_contents(get_archive().get_tree("/saved/.mayfly-partial/job"))["log"], "12");
 }
 
 class SmallArchiveTest : public DeclaredMarkerTest {
@@ -142,9 +119,9 @@ class SmallArchiveTest : public DeclaredMarkerTest {
   void expect_each_generation_is_committed(std::optional<int> leader_crash_step) {
     for (int step = 1; step <= 5; ++step) {
       save_file(fmt::format("model{}", step), make_large_part('x'));
-      save_file("DONE", std::to_string(step));
       if (step > 1)
         run_call(remove_store_entry(get_survivor(), fmt::format("/state/model{}", step - 1)));
+      save_file("DONE", std::to_string(step));
       EXPECT_EQ(get_checkpoint_after(5s)["DONE"], std::to_string(step));
       if (step != leader_crash_step) continue;
       get_nodes().crash_node({0});
@@ -161,25 +138,6 @@ TEST_F(SmallArchiveTest, SuccessorOfTheLeaderFreesARemovedGeneration) {
   expect_each_generation_is_committed(2);
 }
 
-TEST_F(SmallArchiveTest, RemovedFileThatALaterMarkerHasAgainIsNotFreed) {
-  for (const std::string step : {"1", "2"}) {
-    save_file("model" + step, step);
-    save_file("DONE", step);
-  }
-  for (const auto& [from, to] :
-       {std::pair("/state/model1", "/moved"), {"/moved", "/state/model1"}}) {
-    get_simulation().run_for(2s);
-    run_call(rename_store_file(get_survivor(), from, to));
-  }
-  save_file("DONE", "3");
-  const Contents expected{{"DONE", "3"}, {"model1", "1"}, {"model2", "2"}};
-  ASSERT_EQ(get_checkpoint_after(2s), expected);
-  for (const char* name : {"a", "b", "c", "d"}) save_file(name, make_large_part('x'));
-  run_call(remove_store_entry(get_survivor(), "/state/model1"));
-  save_file("DONE", "4");
-  EXPECT_EQ(get_checkpoint_after(10s), expected);
-}
-
 TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName) {
   for (const char* path : {"/state/current", "/state/lock"})
     run_call(make_store_directory(get_survivor(), path));
@@ -188,7 +146,7 @@ TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldN
   run_call(rename_store_file(get_survivor(), "/state/current", "/state/previous"));
   get_simulation().run_for(5s);
   EXPECT_TRUE(get_archive().get_attributes("/saved/current"));
-  EXPECT_FALSE(get_archive().get_attributes("/saved/lock"));
+  EXPECT_TRUE(get_archive().get_attributes("/saved/lock"));
 }
 
 TEST_F(DeclaredMarkerTest, RenameCompletesAMarker) {
@@ -203,18 +161,20 @@ TEST_F(DeclaredMarkerTest, RenameCompletesAMarker) {
   EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "2"}, {"part", "2"}}));
 }
 
-TEST_F(DeclaredMarkerTest, UnwrittenMarkerIsCompleteOnlyOnceItIsReleased) {
-  const Contents first = save_generation("");
-  save_file("part0", "2");
-  const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/DONE"));
-  const FileHandle marker =
-      run_on_survivor(get_survivor().open_file(file, {.is_writable = true, .truncates = true}))
-          ->handle;
-  run_call(get_survivor().flush_file(marker));
-  EXPECT_EQ(get_checkpoint_after(2min), first);
-  save_file("part0", "3");  // The kernel releases a handle after its close has returned.
-  close_file(marker);
-  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", ""}, {"part0", "2"}, {"part1", ""}}));
+TEST_F(DeclaredMarkerTest, ClockOffsetsAndStepsChangeNoCommit) {
+  set_clock_offset({3}, 1h);
+  Contents expected;
+  for (int generation = 1; generation <= 3; ++generation) {
+    const std::string text = std::to_string(generation);
+    for (const uint32_t rank : {1, 3}) {
+      save_file(rank == 1 ? "model" : "optimizer", text, {rank});
+      EXPECT_EQ(get_checkpoint_after(10s), expected);
+    }
+    save_file("DONE", text);
+    expected = {{"DONE", text}, {"model", text}, {"optimizer", text}};
+    EXPECT_EQ(get_checkpoint_after(2s), expected);
+    set_clock_offset({1}, generation * -1h);
+  }
 }
 
 TEST_F(DeclaredMarkerTest, CommitHasTheSyncedRecordsOfAnOpenLog) {
@@ -229,52 +189,6 @@ TEST_F(DeclaredMarkerTest, CommitHasTheSyncedRecordsOfAnOpenLog) {
     EXPECT_EQ(checkpoint["DONE"], std::to_string(step));
     EXPECT_GE(checkpoint["journal"].size(), 2 * step);
   }
-}
-
-TEST_F(DeclaredMarkerTest, FirstMarkerIsNeverCommittedWithoutItsOnlyPart) {
-  const FileHandle part = open_file("model", "ha");
-  save_file("DONE", "1");
-  EXPECT_EQ(get_checkpoint_after(2min), Contents());
-  run_call(write_text_at(get_survivor(), part, 2, "lf"));
-  close_file(part);
-  EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "1"}, {"model", "half"}}));
-}
-
-TEST(DeclaredMarkerEndTest, MarkerWithAnOpenPartIsNotCommittedAtTheEnd) {
-  for (const bool has_succeeded : {false, true}) {
-    MarkerCluster cluster;
-    cluster.open_file("model", "ha");
-    cluster.save_file("DONE", "1");
-    EXPECT_FALSE(cluster.finish_job(has_succeeded));
-    EXPECT_EQ(cluster.get_checkpoint_after(0s), Contents());
-  }
-}
-
-TEST_F(DeclaredMarkerTest, OpenPartThatIsOverwrittenAfterTheMarkerIsNotCommitted) {
-  const Contents first = save_generation("1");
-  get_simulation().run_for(2s);
-  const std::array parts = {open_file("part0", "2"), open_file("part1", "2")};
-  save_file("DONE", "2");
-  run_call(write_text_at(get_survivor(), parts[0], 0, "3"));
-  for (const FileHandle part : parts) close_file(part);
-  EXPECT_EQ(get_checkpoint_after(2s), first);
-}
-
-TEST_F(DeclaredMarkerTest, OpenPartNeverReplacesItsCommittedVersionByTimeoutAlone) {
-  save_file("model", "whole");
-  save_generation("1");
-  get_simulation().run_for(2s);
-  open_file("model", "ha");
-  save_generation("2");
-  EXPECT_EQ(get_checkpoint_after(2min)["model"], "whole");
-}
-
-TEST(ExpectedFailureTest, NewPartThatStaysOpenAfterTheMarkerIsNoLog) {
-  MarkerCluster cluster;
-  cluster.open_file("model", "ha");
-  for (const char* name : {"optimizer", "DONE"}) cluster.save_file(name, "1");
-  const bool is_committed = cluster.get_checkpoint_after(2min).contains("DONE");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
 }
 
 TEST_F(DeclaredMarkerTest, DeathOfALogsWriterKeepsAMarkerThatIsTheCheckpoint) {
@@ -294,53 +208,6 @@ TEST_F(DeclaredMarkerTest, MarkerThatIsOnlyEmptiedEndsNoGeneration) {
   EXPECT_EQ(get_checkpoint_after(2s), first);
 }
 
-TEST_F(DeclaredMarkerTest, MarkerWaitsForAnOpenSiblingThatHasNotBeenWritten) {
-  const Contents first = save_generation("1");
-  get_simulation().run_for(2s);
-  save_file("part0", "2");
-  const FileId part = *run_on_survivor(resolve_store_path(get_survivor(), "/state/part1"));
-  ASSERT_TRUE(run_on_survivor(get_survivor().open_file(part, {.is_writable = true})));
-  save_file("DONE", "2");
-  EXPECT_EQ(get_checkpoint_after(2s), first);
-}
-
-TEST_F(DeclaredMarkerTest, MarkerWaitsForAnOpenPartWhoseWritesAreAllBuffered) {
-  const Contents first = save_generation("1");
-  get_simulation().run_for(2s);
-  const FileHandle part = reopen_file("part0");
-  save_file("DONE", "2");
-  EXPECT_EQ(get_checkpoint_after(2s), first);
-  run_call(write_text_at(get_survivor(), part, 0, "2"));
-  close_file(part);
-  Contents checkpoint = get_checkpoint_after(1min);
-  EXPECT_EQ(checkpoint["part0"], checkpoint["DONE"]);
-}
-
-TEST_F(DeclaredMarkerTest, ReopenedLogDelaysACommitUntilItsFirstAppendOrTheTimeout) {
-  for (const std::string name : {"idle", "busy"}) {
-    save_file(name, "#");
-    const FileHandle log = reopen_file(name);
-    save_generation(name);
-    if (name == "busy") {
-      run_call(write_text_at(get_survivor(), log, 1, "#"));
-      mark_killed_writer(name);
-      close_file(log);
-    }
-    EXPECT_EQ(get_checkpoint_after(name == "busy" ? 2s : 35s)["DONE"], name);
-  }
-}
-
-TEST_F(DeclaredMarkerTest, OpenPartThatIsRemovedEndsNoGeneration) {
-  const Contents first = save_generation("1");
-  get_simulation().run_for(2s);
-  save_file("part0", "22");
-  const FileHandle part = open_file("part1", "2");
-  save_file("DONE", "22");
-  run_call(remove_store_entry(get_survivor(), "/state/part1"));
-  close_file(part);
-  EXPECT_EQ(get_checkpoint_after(2s), first);
-}
-
 TEST_F(DeclaredMarkerTest, LockFileMayBeRemovedAfterTheMarker) {
   for (const std::string generation : {"1", "2", "3"}) {
     save_file("lock", "pid");
@@ -352,17 +219,6 @@ TEST_F(DeclaredMarkerTest, LockFileMayBeRemovedAfterTheMarker) {
   }
 }
 
-TEST_F(DeclaredMarkerTest, PartMayGetItsFinalNameAfterTheMarker) {
-  save_generation("1");
-  get_simulation().run_for(2s);
-  save_file("part0", "2");
-  const FileHandle part = open_file("part1.tmp", "2");
-  save_file("DONE", "2");
-  close_file(part);
-  run_call(rename_store_file(get_survivor(), "/state/part1.tmp", "/state/part1"));
-  EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "2"}, {"part0", "2"}, {"part1", "2"}}));
-}
-
 TEST_F(DeclaredMarkerTest, MoveOfAnEarlierGenerationDoesNotCompleteTheNext) {
   run_call(make_store_directory(get_survivor(), "/state/backup"));
   save_generation("1");
@@ -372,13 +228,24 @@ TEST_F(DeclaredMarkerTest, MoveOfAnEarlierGenerationDoesNotCompleteTheNext) {
   EXPECT_EQ(get_checkpoint_after(2s)["part0"], "1");
 }
 
-TEST_F(DeclaredMarkerTest, StatusFileDoesNotHideTheRenameOfAGeneration) {
-  save_file("progress", "0");
-  run_call(make_store_directory(get_survivor(), "/state/new"));
-  for (const char* name : {"new/part", "new/DONE", "progress"}) save_file(name, "1");
-  run_call(rename_store_file(get_survivor(), "/state/new", "/state/step1"));
-  EXPECT_EQ(get_checkpoint_after(2s),
-            (Contents{{"progress", "1"}, {"step1/DONE", "1"}, {"step1/part", "1"}}));
+TEST(DeclaredMarkerRenameTest, RenameAboveAMarkerDeclaresIfNothingElseHasChangedOrItMatches) {
+  for (const auto& [has_change, pattern] :
+       {std::pair(false, "DONE"), {true, "DONE"}, {true, "step*/"}}) {
+    MarkerCluster cluster({.marker = pattern});
+    cluster.save_file("progress", "0");
+    cluster.run_call(make_store_directory(cluster.get_survivor(), "/state/new"));
+    for (const char* name : {"new/part", "new/DONE"}) cluster.save_file(name, "1");
+    if (has_change) cluster.save_file("progress", "1");
+    cluster.run_call(rename_store_file(cluster.get_survivor(), "/state/new", "/state/step1"));
+    const bool is_declared = !has_change || pattern != std::string("DONE");
+    const std::string directory = is_declared ? "step1" : "new";
+    EXPECT_EQ(cluster.get_checkpoint_after(2s),
+              (Contents{{"progress", has_change && is_declared ? "1" : "0"},
+                        {directory + "/DONE", "1"},
+                        {directory + "/part", "1"}}));
+    EXPECT_EQ(cluster.read_output().find("a pattern for \"step1/\"") == std::string::npos,
+              is_declared);
+  }
 }
 
 TEST_F(DeclaredMarkerTest, MarkerThatStaysOpenDelaysItsWriterOnlyOnce) {
@@ -412,67 +279,6 @@ TEST(DeclaredMarkerIdleTest, HandleThatIsNeverWrittenNeitherMixesNorBlocksGenera
   }
 }
 
-TEST(DeclaredMarkerFaultTest, MarkerWaitsForTheOpenPartOfAnEvictedNode) {
-  MarkerCluster cluster;
-  const NodeId victim{3};
-  const FileHandle part = cluster.open_file("part1", "1", victim);
-  cluster.get_nodes().pause_node(victim);
-  for (const char* name : {"part0", "DONE"}) cluster.save_file(name, "1");
-  EXPECT_EQ(cluster.get_checkpoint_after(1min), Contents());
-  cluster.get_nodes().resume_node(victim);
-  cluster.get_simulation().run_for(20s);
-  ASSERT_TRUE(cluster.run_task(cluster.get_file_system(victim).close_file(part), victim));
-  EXPECT_EQ(cluster.get_checkpoint_after(10s),
-            (Contents{{"DONE", "1"}, {"part0", "1"}, {"part1", "1"}}));
-}
-
-TEST(DeclaredMarkerFaultTest, NewFileOfADeadNodeIsLeftOutAndBlocksNoLaterMarker) {
-  for (const std::string name : {"part1", "log"}) {
-    MarkerCluster cluster;
-    cluster.open_file(name, "half", {3});
-    cluster.get_nodes().crash_node({3});
-    for (const std::string generation : {"1", "2", "3", "4"}) {
-      for (const char* closed_name : {"part0", "DONE"}) cluster.save_file(closed_name, generation);
-      Contents expected{{"DONE", generation}, {"part0", generation}};
-      if (name == "part1" && generation == "1") expected.clear();
-      const Duration delay = generation == "1" ? 32s : generation == "3" ? 60s : 2s;
-      EXPECT_EQ(cluster.get_checkpoint_after(delay), expected) << name;
-    }
-  }
-}
-
-TEST(DeclaredMarkerFaultTest, NewFileWhoseNodeDiesAfterTheMarkerIsLeftOut) {
-  MarkerCluster cluster;
-  cluster.open_file("optimizer", "half", {3});
-  for (const char* closed_name : {"model", "DONE"}) cluster.save_file(closed_name, "1");
-  cluster.get_nodes().crash_node({3});
-  EXPECT_EQ(cluster.get_checkpoint_after(1min), (Contents{{"DONE", "1"}, {"model", "1"}}));
-}
-
-TEST(DeclaredMarkerFaultTest, MarkerWaitsForThePartWithoutSiblingsOfAPausedNode) {
-  for (const bool is_paused_before_marker : {false, true}) {
-    for (const Duration pause_duration : {10s, 60s}) {
-      SCOPED_TRACE(fmt::format("{} {} s", is_paused_before_marker, pause_duration / 1s));
-      MarkerCluster cluster;
-      const NodeId victim{3};
-      FileSystem& file_system = cluster.get_file_system(victim);
-      const FileHandle part = cluster.open_file("optimizer", "ha", victim);
-      if (is_paused_before_marker) cluster.get_nodes().pause_node(victim);
-      for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
-      if (!is_paused_before_marker) cluster.get_nodes().pause_node(victim);
-      Contents expected{{"DONE", "1"}, {"model", "1"}};
-      EXPECT_EQ(cluster.get_checkpoint_after(pause_duration),
-                pause_duration < 30s ? Contents() : expected);
-      cluster.get_nodes().resume_node(victim);
-      cluster.get_simulation().run_for(5s);
-      ASSERT_TRUE(cluster.run_task(write_text_at(file_system, part, 2, "lf"), victim));
-      ASSERT_TRUE(cluster.run_task(file_system.close_file(part), victim));
-      expected["optimizer"] = "half";
-      EXPECT_EQ(cluster.get_checkpoint_after(5s), expected);
-    }
-  }
-}
-
 TEST_F(DeclaredMarkerTest, NewLogOfAReturnedNodeIsCommittedWithTheNextMarker) {
   const NodeId victim{3};
   const FileHandle log = open_file("log", "a", victim);
@@ -489,107 +295,14 @@ TEST_F(DeclaredMarkerTest, NewLogOfAReturnedNodeIsCommittedWithTheNextMarker) {
 
 TEST_F(DeclaredMarkerTest, NewLogOfAnEvictedNodeDoesNotBlockTheLastCommit) {
   open_file("log", "started", {3});
-  const Contents expected = save_generation("1");
+  Contents expected = save_generation("1");
+  expected["log"] = "started";
   get_nodes().crash_node({3});
   get_simulation().run_for(5s);
-  EXPECT_FALSE(finish_job(false));
+  EXPECT_TRUE(check_success(finish_job(false)));
+  EXPECT_THAT(list_unclosed_paths(), testing::ElementsAre("log"));
   EXPECT_EQ(get_checkpoint_after(0s), expected);
 }
-
-/// The parameter says whether the writer dies before the marker.
-class DeadWriterTest : public DeclaredMarkerTest, public testing::WithParamInterface<bool> {
- protected:
-  void commit_and_rename_directory() {
-    run_call(make_store_directory(get_survivor(), "/state/old"));
-    save_file("old/history", "closed");
-    save_generation("1");
-    get_simulation().run_for(2s);
-    run_call(rename_store_file(get_survivor(), "/state/old", "/state/new"));
-  }
-
-  Contents kill_writer_at_marker(const std::string& path, FileHandle handle) {
-    if (!GetParam()) save_generation("2");
-    mark_killed_writer(path);
-    close_file(handle);
-    if (GetParam()) save_generation("2");
-    return get_checkpoint_after(2s);
-  }
-};
-
-TEST_P(DeadWriterTest, ExtendedFileInARenamedDirectoryIsCommitted) {
-  commit_and_rename_directory();
-  const FileHandle handle = reopen_file("new/history");
-  run_call(write_text_at(get_survivor(), handle, 6, "+"));
-  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], "closed+");
-}
-
-TEST_P(DeadWriterTest, OverwrittenFileInARenamedDirectoryPreventsCommits) {
-  commit_and_rename_directory();
-  const Contents expected = get_checkpoint_after(0s);
-  const FileHandle handle = reopen_file("new/history");
-  run_call(write_text_at(get_survivor(), handle, 0, "+"));
-  EXPECT_EQ(kill_writer_at_marker("new/history", handle), expected);
-  save_generation("3");
-  EXPECT_EQ(get_checkpoint_after(2s), expected);
-}
-
-TEST_P(DeadWriterTest, UncommittedFileThatWasClosedBeforeItsAppendsIsCommitted) {
-  save_file("history", "closed");
-  const FileHandle handle = reopen_file("history");
-  append_text(handle, "+");
-  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
-}
-
-TEST_P(DeadWriterTest, UncommittedFileThatWasExtendedWithoutAppendsIsCommitted) {
-  save_file("history", "closed");
-  const FileHandle handle = reopen_file("history");
-  run_call(write_text_at(get_survivor(), handle, 6, "+"));
-  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
-  save_generation("3");
-  get_nodes().crash_node({0});
-  get_simulation().run_for(10s);
-  Contents expected = save_generation("4");
-  expected["history"] = "closed+";
-  EXPECT_EQ(get_checkpoint_after(10s), expected);
-}
-
-TEST_P(DeadWriterTest, OverwriteOfUncommittedContentsSkipsOnlyItsGeneration) {
-  const Contents first = save_generation("1");
-  get_simulation().run_for(2s);
-  save_file("table", "closed");
-  const FileHandle handle = reopen_file("table");
-  run_call(write_text_at(get_survivor(), handle, 5, "++"));
-  EXPECT_EQ(kill_writer_at_marker("table", handle), first);
-  Contents expected = save_generation("3");
-  expected["table"] = "close++";
-  EXPECT_EQ(get_checkpoint_after(2s), expected);
-}
-
-TEST_P(DeadWriterTest, CommittedLogKeepsItsLinesAndOverwrites) {
-  for (const std::string name : {"log", "trajectory"}) {
-    save_file(name, "#");
-    const FileHandle handle = reopen_file(name);
-    run_call(write_text_at(get_survivor(), handle, 1, "1"));
-    save_generation(name);
-    ASSERT_EQ(get_checkpoint_after(35s)[name], "#1");
-    run_call(write_text_at(get_survivor(), handle, name == "log" ? 2 : 1, "2"));
-    kill_writer_at_marker(name, handle);
-    save_generation("3");
-    Contents checkpoint = get_checkpoint_after(2s);
-    EXPECT_EQ(checkpoint["DONE"], "3");
-    EXPECT_EQ(checkpoint[name], name == "log" ? "#12" : "#2");
-  }
-}
-
-TEST_P(DeadWriterTest, FileThatWasClosedOnlyWhileEmptyIsLeftOut) {
-  const FileHandle handle = open_file("optimizer", "");
-  run_call(get_survivor().flush_file(handle));
-  for (const char* text : {"ha", "lf"}) append_text(handle, text);
-  EXPECT_EQ(kill_writer_at_marker("optimizer", handle),
-            (Contents{{"DONE", "2"}, {"part0", "2"}, {"part1", "2"}}));
-}
-
-INSTANTIATE_TEST_SUITE_P(Order, DeadWriterTest, testing::Bool());
 
 TEST(DeclaredMarkerEndTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
   for (const NodeId node : {SeededFault::kSurvivor, NodeId{3}}) {
@@ -610,7 +323,7 @@ TEST(DeclaredMarkerEndTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
     EXPECT_EQ(cluster.get_checkpoint_after(0s),
               (Contents{{"DONE", "1"}, {"index", "1"}, {"part", "1"}}));
     EXPECT_EQ(get_contents(cluster.get_archive().get_tree("/saved/.mayfly-partial/job")),
-              (Contents{{"index", "12"}, {"part", "1torn"}}));
+              (Contents{{"DONE", "1"}, {"index", "12"}, {"part", "1torn"}}));
   }
 }
 
@@ -630,32 +343,7 @@ TEST(DeclaredMarkerEndTest, FlagRemovalIsNotCommittedWithoutTheAppendBeforeIt) {
             (Contents{{"DONE", "1"}, {"index", "1"}, {"part", "1"}, {"pending", ""}}));
 }
 
-TEST(ExpectedFailureTest, CommitOmitsTheAppendsOfAKilledWriter) {
-  MarkerCluster cluster;
-  cluster.save_file("part", "closed");
-  const FileHandle handle = cluster.reopen_file("part");
-  const auto bytes = std::as_bytes(std::span("torn", 4));
-  ASSERT_TRUE(cluster.run_on_survivor(cluster.get_survivor().append_file(handle, bytes)));
-  cluster.mark_killed_writer("part");
-  cluster.run_call(cluster.get_survivor().close_file(handle));
-  for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
-  const bool has_torn_append = cluster.get_checkpoint_after(1min)["part"] == "closedtorn";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_torn_append), "has_torn_append");
-}
-
-TEST_F(DeclaredMarkerTest, ClosedFileThatADeadNodeHasExtendedIsNeverLeftOut) {
-  save_file("history", "closed");
-  const FileHandle handle = reopen_file("history", {3});
-  ASSERT_TRUE(run_task(write_text_at(get_file_system({3}), handle, 6, "+"), {3}));
-  get_nodes().crash_node({3});
-  save_generation("1");
-  EXPECT_EQ(get_checkpoint_after(1min), Contents());
-  Contents expected = save_generation("2");
-  expected["history"] = "closed+";
-  EXPECT_EQ(get_checkpoint_after(2s), expected);
-}
-
-TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {
+TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBlocksNoCommit) {
   save_file("status", "starting");
   save_generation("0");
   get_simulation().run_for(2s);
@@ -667,16 +355,6 @@ TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {
     get_simulation().run_for(2s);
   }
   EXPECT_EQ(get_checkpoint_after(0s)["DONE"], "20");
-}
-
-TEST_F(DeclaredMarkerTest, CommittedLogDoesNotMakeItsSiblingAPart) {
-  for (const std::string generation : {"1", "2"}) {
-    const FileHandle log = open_file("events" + generation, "started");
-    save_generation(generation);
-    EXPECT_EQ(get_checkpoint_after(35s)["DONE"], generation);
-    run_call(remove_store_entry(get_survivor(), "/state/events" + generation));
-    close_file(log);
-  }
 }
 
 TEST_F(DeclaredMarkerTest, OnlyTheOutermostNewDirectoryHasAHiddenName) {
@@ -692,17 +370,6 @@ TEST_F(DeclaredMarkerTest, OnlyTheOutermostNewDirectoryHasAHiddenName) {
   EXPECT_EQ(get_checkpoint_after(10s), (Contents{{path + "DONE", "1"}}));
 }
 
-TEST(DeclaredMarkerEndTest, SecondMarkerDoesNotAdmitAnOverwriteOfAnOpenPart) {
-  MarkerCluster cluster({.marker = "DONE*"});
-  for (const char* name : {"part", "DONE", "DONE.latest"}) cluster.save_file(name, "1");
-  cluster.get_simulation().run_for(2s);
-  const FileHandle part = cluster.open_file("part", "22");
-  cluster.save_file("DONE", "2");
-  cluster.run_call(write_text_at(cluster.get_survivor(), part, 0, "3"));
-  cluster.run_call(cluster.get_survivor().close_file(part));
-  EXPECT_EQ(cluster.get_checkpoint_after(2s)["part"], "1");
-}
-
 TEST_F(DeclaredMarkerTest, SyncThroughAnotherHandleCompletesTheMarkerOnce) {
   save_file("part", "1");
   const FileHandle writer = open_file("DONE", "1");
@@ -713,38 +380,6 @@ TEST_F(DeclaredMarkerTest, SyncThroughAnotherHandleCompletesTheMarkerOnce) {
   EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "1"}, {"part", "1"}}));
 }
 
-TEST_F(DeclaredMarkerTest, RewrittenMarkerStillWaitsForAnOpenSibling) {
-  const Contents first = save_generation("1");
-  save_file("part2", "2");
-  open_file("part3", "2");
-  for (int index = 0; index < 2; ++index) {
-    save_file("DONE", "2");
-    EXPECT_EQ(get_checkpoint_after(2s), first);
-  }
-  EXPECT_EQ(get_checkpoint_after(2min), first);
-}
-
-TEST_F(DeclaredMarkerTest, OnlyTheFirstMarkerWaitsForALog) {
-  open_file("log", "started");
-  save_generation("1");
-  EXPECT_EQ(get_checkpoint_after(25s), Contents());
-  EXPECT_EQ(get_checkpoint_after(10s)["DONE"], "1");
-  save_generation("2");
-  open_file("part0", "3");
-  EXPECT_EQ(get_checkpoint_after(2s),
-            (Contents{{"DONE", "2"}, {"log", "started"}, {"part0", "2"}, {"part1", "2"}}));
-}
-
-TEST(DeclaredMarkerLogTest, AlternatingMarkersShowThatAFileIsALog) {
-  MarkerCluster cluster({.marker = "restart.*"});
-  cluster.open_file("log", "started");
-  for (const char* name : {"restart.a", "restart.b", "restart.a"}) {
-    cluster.save_file(name, "state");
-    cluster.get_simulation().run_for(2s);
-  }
-  EXPECT_EQ(cluster.get_checkpoint_after(0s).size(), 3U);
-}
-
 TEST(DeclaredMarkerLogTest, TruncatedRestoredLogDoesNotBlockCommits) {
   MarkerCluster cluster({.restored = {{"DONE", "0"}, {"log", "first attempt"}}});
   cluster.open_file("log", "second");
@@ -753,14 +388,6 @@ TEST(DeclaredMarkerLogTest, TruncatedRestoredLogDoesNotBlockCommits) {
     cluster.get_simulation().run_for(2s);
   }
   EXPECT_EQ(cluster.get_checkpoint_after(0s), (Contents{{"DONE", "20"}, {"log", "second"}}));
-}
-
-TEST(DeclaredMarkerLogTest, RestoredLogMayFollowTheLastMarkerOfAFailedJob) {
-  MarkerCluster cluster({.restored = {{"DONE", "1"}, {"history", "1"}}});
-  cluster.save_file("DONE", "2");
-  cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/history", "2"));
-  EXPECT_TRUE(check_success(cluster.finish_job(false)));
-  EXPECT_EQ(cluster.get_checkpoint_after(0s), (Contents{{"DONE", "2"}, {"history", "12"}}));
 }
 
 Task<> append_rows(FileSystem& file_system) {
@@ -853,43 +480,6 @@ TEST(DeclaredMarkerRuleTest, SuccessorCommitsTheCutOfADeadLeader) {
     cluster.save_file("part2", "2");
     return testing::AssertionResult(cluster.get_checkpoint_after(1min) ==
                                     Contents{{"DONE", "1"}, {"part1", make_large_part('1')}});
-  });
-}
-
-TEST(DeclaredMarkerFaultTest, CutOfADeadLeaderAccountsForTheInput) {
-  MarkerCluster cluster({.limits = kSlowArchive, .input_digest = 7});
-  const FileHandle handle = cluster.open_file("table", "torn");
-  cluster.mark_killed_writer("table");
-  cluster.run_call(cluster.get_survivor().close_file(handle));
-  cluster.save_file("part1", make_large_part('1'));
-  cluster.save_file("DONE", "1");
-  cluster.save_file("part2", "2");
-  cluster.get_nodes().crash_node({0});
-  ASSERT_EQ(cluster.get_checkpoint_after(1min)["DONE"], "1");
-  const Result<staging::Manifest> manifest =
-      staging::read_manifest(cluster.get_archive(), "/saved/.mayfly-checkpoint/manifest.jsonl");
-  ASSERT_TRUE(manifest);
-  EXPECT_EQ(manifest->input_digest, 7U);
-  EXPECT_THAT(manifest->omitted_paths, testing::ElementsAre("table"));
-}
-
-TEST(DeclaredMarkerRuleTest, MarkerWaitsForThePartsThatPrecedeIt) {
-  expect_rule_is_needed("cut_ignores_open_parts", []() -> testing::AssertionResult {
-    MarkerCluster cluster;
-    Contents expected;
-    for (const std::string generation : {"1", "2", "3"}) {
-      const std::array parts = {cluster.open_file("part0", generation),
-                                cluster.open_file("part1", generation)};
-      cluster.save_file("DONE", generation);
-      for (const FileHandle part : parts) {
-        if (cluster.get_checkpoint_after(40s) != expected) return testing::AssertionFailure();
-        cluster.run_call(write_text_at(cluster.get_survivor(), part, 1, "end"));
-        cluster.run_call(cluster.get_survivor().close_file(part));
-      }
-      expected = {
-          {"DONE", generation}, {"part0", generation + "end"}, {"part1", generation + "end"}};
-    }
-    return testing::AssertionResult(cluster.get_checkpoint_after(2s) == expected);
   });
 }
 

@@ -43,13 +43,6 @@ void DrainCluster::set_end_time(Duration remaining_time) {
   EXPECT_TRUE(check_success(renew_plan()));
 }
 
-void DrainCluster::report_termination_signal() {
-  // The owner's steady clock has an origin of its own.
-  plan_.send_time_ns = (get_simulation().get_time().time_since_epoch() + 1000h) / 1ns;
-  plan_.command_ending = {plan_.send_time_ns, true};
-  EXPECT_TRUE(check_success(renew_plan()));
-}
-
 void DrainCluster::abandon_job(EndingPolicy policy) {
   ending_policy_ = std::move(policy);
   plan_.unfinished_cause = "the owner was lost";
@@ -93,6 +86,7 @@ SimulatedArchive DrainCluster::recover_copy(const std::string& archive_directory
   options.replace_policy = ReplacePolicy::kAll;
   options.report_path.clear();
   options.precedes_restart = true;  // It writes no report.
+  MAYFLY_CHECK(options.allowed_unclosed.add_rule(false, "*").is_ok());
   EXPECT_TRUE(check_success(recover_archive_directory(copy, archive_directory, options)));
   return copy;
 }

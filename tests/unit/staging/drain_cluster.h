@@ -17,9 +17,6 @@ class DrainCluster : public StagingCluster {
   Status start_job(std::vector<Transfer> transfers);
   void set_end_time(Duration remaining_time);
 
-  /// Sends a heartbeat that reports a termination signal now, and an exit after it.
-  void report_termination_signal();
-
   /// Gives the daemons `policy` and an unfinished job, and then sends no further heartbeat.
   void abandon_job(EndingPolicy policy);
 

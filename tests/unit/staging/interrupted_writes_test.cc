@@ -189,21 +189,6 @@ TEST_P(InterruptedWritesTest, LaterWriteWithoutATruncateLeavesAWarning) {
   EXPECT_FALSE(has_warning());
 }
 
-TEST(KilledCheckpointWriterTest, OverwriteIsNotCommittedAfterATerminationAndASuccess) {
-  InterruptedJob job;
-  job.interrupt_overwrite(Death::kTermination, "/state/rank1");
-  EXPECT_EQ(job.read_archive("/saved"), old_generation);
-  EXPECT_FALSE(job.finish_job());
-  EXPECT_EQ(job.read_archive("/saved"), old_generation);
-}
-
-TEST(KilledCheckpointWriterTest, OverwriteIsNotCommittedAfterACrashAndASuccess) {
-  InterruptedJob job;
-  job.interrupt_overwrite(Death::kCrash, "/state/rank1");
-  EXPECT_FALSE(job.finish_job());
-  EXPECT_EQ(job.read_archive("/saved"), old_generation);
-}
-
 TEST_P(InterruptedWritesTest, SyncedResultIsPartialAndNotRecovered) {
   const auto is_partial = [](bool has_command_succeeded) {
     InterruptedJob job;
@@ -253,44 +238,11 @@ TEST_P(InterruptedWritesTest, RewrittenFileIsCommitted) {
 INSTANTIATE_TEST_SUITE_P(Deaths, InterruptedWritesTest,
                          testing::Values(Death::kCrash, Death::kTermination, Death::kNode));
 
-TEST(KilledCheckpointWriterTest, OtherRanksFilesAreNotMixedWithItsOldOne) {
-  const auto scenario = [] {
-    InterruptedJob job;
-    job.interrupt_overwrite(Death::kCrash, "/state/rank1");
-    EXPECT_TRUE(job.write_file("/state/rank0", "new0"));
-    job.get_simulation().run_for(70s);
-    return std::pair(job.read_archive("/saved"), job.read_output());
-  };
-  const auto [files, output] = scenario();
-  EXPECT_EQ(files, old_generation);
-  EXPECT_THAT(output, HasSubstr("the writer of \"rank1\" died"));
-  planted_bug = "checkpoint_passes_over_dead_writer";
-  EXPECT_NE(scenario().first, old_generation);
-  planted_bug = {};
-}
-
-TEST(KilledCheckpointWriterTest, LogDoesNotBlockCommits) {
-  InterruptedJob job;
-  job.interrupt_overwrite(Death::kCrash, "/state/rank1", 4);
-  ASSERT_TRUE(job.write_file("/state/rank0", "new0"));
-  job.get_simulation().run_for(40s);
-  EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "old1"}}));
-}
-
 TEST(UnconfirmedCloseTest, ResultOfASuccessfulJobIsPartial) {
   InterruptedJob job;
   job.interrupt_result(Death::kNodeAfterFlush);
   EXPECT_FALSE(job.finish_job());
   EXPECT_TRUE(job.has_partial_result());
-}
-
-TEST(UnconfirmedCloseTest, FileIsCommittedOnceTheProgramHasGoneOn) {
-  InterruptedJob job;
-  job.interrupt_overwrite(Death::kNodeAfterFlush, "/state/rank1");
-  job.get_simulation().run_for(30s);
-  ASSERT_TRUE(job.write_file("/state/rank0", "new0"));
-  job.get_simulation().run_for(20s);
-  EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "ned1"}}));
 }
 
 }  // namespace

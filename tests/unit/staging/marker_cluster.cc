@@ -1,5 +1,6 @@
 #include "staging/marker_cluster.h"
 
+#include "staging/checkpoint/checkpoint_manifest.h"
 #include "staging/job/drain_plan.h"
 #include "staging/transfer/paths.h"
 
@@ -27,7 +28,8 @@ MarkerCluster::MarkerCluster(const Options& options)
                       .store_path = "/state",
                       .is_checkpoint = true};
   MAYFLY_CHECK(checkpoint.marker.add_rule(false, options.marker).is_ok());
-  checkpoint.input_digest = options.input_digest;
+  MAYFLY_CHECK(checkpoint.allowed_unclosed.add_rule(false, options.allowed_unclosed).is_ok());
+  checkpoint.checkpoint_interval_ns = options.interval.count();
   Tree tree;
   for (const auto& [path, contents] : options.restored)
     tree[path] = {.attributes = {0644, 1}, .contents = contents};
@@ -39,6 +41,37 @@ MarkerCluster::MarkerCluster(const Options& options)
 auto MarkerCluster::get_checkpoint_after(Duration delay) -> Contents {
   get_simulation().run_for(delay);
   return get_contents(recover_copy("/saved").get_tree("/saved"));
+}
+
+std::vector<std::string> MarkerCluster::list_unclosed_paths(SimulatedArchive& archive) {
+  const auto manifest = staging::read_manifest(archive, "/saved/.mayfly-checkpoint/manifest.jsonl");
+  return staging::list_unclosed_paths(manifest->entries);
+}
+
+std::vector<std::string> MarkerCluster::list_unclosed_paths() {
+  SimulatedArchive archive = recover_copy("/saved");
+  return list_unclosed_paths(archive);
+}
+
+auto MarkerCluster::select_commit(SimulatedArchive& archive, KeptCommit commit)
+    -> Result<Contents> {
+  RecoveryOptions options = make_copy_recovery_options();
+  options.selected_commit = commit;
+  RETURN_IF_ERROR(recover_archive_directory(archive, "/saved", options));
+  return get_contents(archive.get_tree("/saved"));
+}
+
+auto MarkerCluster::select_commit(KeptCommit commit) -> Result<Contents> {
+  SimulatedArchive archive = get_archive().make_copy();
+  return select_commit(archive, commit);
+}
+
+Status MarkerCluster::check_restart(const std::string& pattern) {
+  SimulatedArchive archive = get_archive().make_copy();
+  RecoveryOptions options = make_copy_recovery_options();
+  RETURN_IF_ERROR(options.allowed_unclosed.add_rule(false, pattern));
+  RETURN_IF_ERROR(prepare_checkpoint_restore(archive, "/saved", options));
+  return {};
 }
 
 void MarkerCluster::save_file(const std::string& path, const std::string& contents, NodeId node) {

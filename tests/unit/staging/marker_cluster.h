@@ -14,7 +14,8 @@ class MarkerCluster : public DrainCluster {
     uint64_t seed = 1;
     ArchiveLimits limits;
     Contents restored;
-    uint64_t input_digest = 0;
+    std::string allowed_unclosed;
+    Duration interval = 60s;
   };
 
   explicit MarkerCluster(const Options& options);
@@ -24,8 +25,22 @@ class MarkerCluster : public DrainCluster {
     get_nodes().get_node(node).get_executor().set_wall_clock_offset(offset);
   }
 
-  /// Returns what a restart would restore if the job were killed after `delay`.
+  /// Returns what a restart would restore if the job were killed after `delay`, with
+  /// `--allow-unclosed '*'`.
   Contents get_checkpoint_after(Duration delay);
+
+  /// Returns the unclosed files of the last commit in `archive`, or in the cluster's archive.
+  static std::vector<std::string> list_unclosed_paths(SimulatedArchive& archive);
+  std::vector<std::string> list_unclosed_paths();
+
+  /// Runs `mayfly recover --commit` on `archive`, and returns the checkpoint's files.
+  Result<Contents> select_commit(SimulatedArchive& archive, KeptCommit commit);
+
+  /// As above, on a copy of the cluster's archive.
+  Result<Contents> select_commit(KeptCommit commit);
+
+  /// Prepares a restart with `--allow-unclosed pattern` from a copy of the archive.
+  Status check_restart(const std::string& pattern = "");
 
   // The paths of these are relative to /state.
   void save_file(const std::string& path, const std::string& contents,

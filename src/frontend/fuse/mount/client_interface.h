@@ -8,6 +8,9 @@
 
 namespace mayfly {
 
+/// Calls `FileSystem::declare_checkpoint`, through any directory.
+inline constexpr unsigned kDeclareCheckpointCommand = _IO('M', 0xe0);
+
 /// Yields the daemon's `FileHandle` of a descriptor.
 inline constexpr unsigned kGetHandleCommand = _IOR('M', 0xf1, uint64_t);
 

@@ -308,6 +308,8 @@ void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
       std::memcpy(&number, input, sizeof(number));
       return post_request(request, &FileOperations::write_back_mappings, number);
     }
+    if (command == kDeclareCheckpointCommand)
+      return post_request(request, &NamespaceOperations::declare_checkpoint);
     if (command == kLockDirectoryCommand && (flags & FUSE_IOCTL_DIR) != 0) {
       return post_request(request, &NamespaceOperations::lock_directory,
                           get_file_id(request, inode), info->fh,

@@ -242,8 +242,7 @@ Task<> FileOperations::mark_killed_writer(KernelFile file, ThreadState state, bo
   std::ignore = co_await file_system_.set_attributes(
       file.id, {.marks_killed_writer = !is_synced,
                 .marks_killed_synced_writer = is_synced,
-                .was_writer_terminated = state == ThreadState::kTerminated,
-                .was_writer_appending = file.is_append});
+                .was_writer_terminated = state == ThreadState::kTerminated});
 }
 
 Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {

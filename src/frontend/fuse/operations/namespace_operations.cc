@@ -209,6 +209,11 @@ Task<Status> NamespaceOperations::release_directory(uint64_t handle) {
   co_return co_await file_system_.close_file(lock_handle.mapped());
 }
 
+Task<Result<IoctlReply>> NamespaceOperations::declare_checkpoint() {
+  CO_RETURN_IF_ERROR(co_await file_system_.declare_checkpoint());
+  co_return IoctlReply();
+}
+
 Task<Result<IoctlReply>> NamespaceOperations::lock_directory(FileId directory, uint64_t handle,
                                                              int operation,
                                                              std::stop_token interruption) {

@@ -54,6 +54,9 @@ class NamespaceOperations {
   Task<Result<ListingReply>> read_directory(uint64_t handle, uint64_t offset, size_t max_size);
   Task<Status> release_directory(uint64_t handle);
 
+  /// Serves `kDeclareCheckpointCommand`.
+  Task<Result<IoctlReply>> declare_checkpoint();
+
   /// Serves `kLockDirectoryCommand`. The lock lasts until `handle` is released.
   Task<Result<IoctlReply>> lock_directory(FileId directory, uint64_t handle, int operation,
                                           std::stop_token interruption);

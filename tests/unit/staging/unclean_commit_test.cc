@@ -1,0 +1,195 @@
+// Commits with unclosed files, and the earlier commits that `mayfly recover --commit` selects.
+
+#include <gmock/gmock.h>
+
+#include "staging/marker_cluster.h"
+
+namespace mayfly {
+namespace {
+
+using Contents = MarkerCluster::Contents;
+using Operation = SimulatedArchive::Operation;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr NodeId kWriter{3};
+
+enum class Writer : uint8_t {
+  kLive,
+  kUnwritten,  ///< All its data is still in its buffer.
+  kKilled,
+  kTerminated,
+  kOnCrashedNode,
+  kOnCrashedNodeAfterFlush,  ///< The closed descriptor may have had a duplicate.
+  kOnPausedNode,
+};
+
+Contents make_first_generation() { return {{"DONE", "1"}, {"model", "1"}, {"part", "1"}}; }
+
+/// Has committed the first generation, and then leaves "part" unclosed.
+class UncleanCluster : public MarkerCluster {
+ public:
+  explicit UncleanCluster(Writer writer, const Options& options = {}) : MarkerCluster(options) {
+    for (const char* name : {"model", "part", "DONE"}) save_file(name, "1");
+    get_simulation().run_for(5s);
+    FileSystem& file_system = get_file_system(kWriter);
+    const FileHandle handle = reopen_file("part", kWriter);
+    if (writer == Writer::kUnwritten) return;
+    EXPECT_TRUE(run_task(write_text_at(file_system, handle, 0, "torn"), kWriter));
+    if (writer == Writer::kKilled || writer == Writer::kTerminated) {
+      mark_killed_writer("part", writer == Writer::kTerminated);
+      EXPECT_TRUE(run_task(file_system.close_file(handle), kWriter));
+    } else if (writer == Writer::kOnPausedNode) {
+      get_nodes().pause_node(kWriter);
+    } else if (writer != Writer::kLive) {
+      if (writer == Writer::kOnCrashedNodeAfterFlush)
+        EXPECT_TRUE(run_task(file_system.flush_file(handle), kWriter));
+      get_nodes().crash_node(kWriter);
+    }
+    get_simulation().run_for(10s);
+  }
+
+  void save_generation(const std::string& generation) {
+    for (const char* name : {"model", "DONE"}) save_file(name, generation);
+    get_simulation().run_for(5s);
+  }
+};
+
+class UncleanCommitTest : public testing::TestWithParam<Writer> {
+ protected:
+  static Contents make_generation(const std::string& generation) {
+    return {{"DONE", generation},
+            {"model", generation},
+            {"part", GetParam() == Writer::kUnwritten ? "1" : "torn"}};
+  }
+};
+
+TEST_P(UncleanCommitTest, IsNamedAndStopsARestartUntilTheUserDecides) {
+  UncleanCluster cluster(GetParam());
+  for (const char* generation : {"2", "3", "4"}) {
+    cluster.save_generation(generation);
+    EXPECT_EQ(cluster.get_checkpoint_after(0s), make_generation(generation));
+    EXPECT_THAT(cluster.check_restart("other").get_error().to_string(),
+                HasSubstr("1 file was not closed or synced: \"part\""));
+    EXPECT_TRUE(check_success(cluster.check_restart("pa*")));
+    EXPECT_EQ(*cluster.select_commit(KeptCommit::kLastClean), make_first_generation());
+  }
+  EXPECT_THAT(cluster.read_output(), HasSubstr("1 file was not closed or synced: \"part\""));
+  EXPECT_EQ(*cluster.select_commit(KeptCommit::kPrevious), make_generation("3"));
+}
+
+TEST_P(UncleanCommitTest, PatternMakesItClean) {
+  UncleanCluster cluster(GetParam(), {.allowed_unclosed = "part"});
+  cluster.save_generation("2");
+  EXPECT_EQ(cluster.get_checkpoint_after(0s), make_generation("2"));
+  EXPECT_TRUE(check_success(cluster.check_restart()));
+  EXPECT_TRUE(check_success(cluster.finish_job()));
+}
+
+TEST_P(UncleanCommitTest, SuccessCommitsItAndFailsTheJob) {
+  for (const char* marker : {"DONE", ""}) {
+    UncleanCluster cluster(GetParam(), {.marker = marker});
+    EXPECT_FALSE(cluster.finish_job());
+    EXPECT_EQ(cluster.get_checkpoint_after(0s), make_generation("1"));
+    EXPECT_THAT(cluster.list_unclosed_paths(), ElementsAre("part"));
+    EXPECT_EQ(*cluster.select_commit(KeptCommit::kLastClean), make_first_generation());
+  }
+}
+
+TEST_P(UncleanCommitTest, FailureLeavesTheCleanCommit) {
+  UncleanCluster cluster(GetParam(), {.marker = ""});
+  cluster.save_generation("2");
+  EXPECT_FALSE(cluster.finish_job(false));
+  EXPECT_EQ(cluster.get_checkpoint_after(0s), make_first_generation());
+  EXPECT_TRUE(check_success(cluster.check_restart()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Writers, UncleanCommitTest,
+                         testing::Values(Writer::kLive, Writer::kUnwritten, Writer::kKilled,
+                                         Writer::kTerminated, Writer::kOnCrashedNode,
+                                         Writer::kOnCrashedNodeAfterFlush, Writer::kOnPausedNode));
+
+TEST(UnclosedFileTest, RoundFindsAHandleThatHasNotWritten) {
+  expect_rule_is_needed("cut_ignores_unwritten_files", [] {
+    UncleanCluster cluster(Writer::kUnwritten);
+    cluster.save_generation("2");
+    return testing::AssertionResult(!cluster.check_restart());
+  });
+}
+
+TEST(UnclosedFileTest, EmptyMarkerIsUnclosedWhileItsDescriptorMayHaveADuplicate) {
+  for (const bool is_last_descriptor : {false, true}) {
+    MarkerCluster cluster;
+    FileSystem& file_system = cluster.get_survivor();
+    const FileHandle marker = cluster.open_file("DONE", "");
+    cluster.run_call(is_last_descriptor ? file_system.flush_last_descriptor(marker)
+                                        : file_system.flush_file(marker));
+    EXPECT_EQ(cluster.get_checkpoint_after(3s), (Contents{{"DONE", ""}}));
+    EXPECT_EQ(cluster.check_restart().is_ok(), is_last_descriptor);
+  }
+}
+
+TEST(UnclosedFileTest, PartThatIsClosedAfterTheMarkerDoesNotChangeItsCommit) {
+  MarkerCluster cluster;
+  const FileHandle part = cluster.open_file("part", "ha");
+  cluster.save_file("DONE", "1");
+  cluster.run_call(write_text_at(cluster.get_survivor(), part, 0, "half"));
+  cluster.run_call(cluster.get_survivor().close_file(part));
+  EXPECT_EQ(cluster.get_checkpoint_after(2min), (Contents{{"DONE", "1"}, {"part", "ha"}}));
+  EXPECT_THAT(cluster.list_unclosed_paths(), ElementsAre("part"));
+  EXPECT_EQ(*cluster.select_commit(KeptCommit::kLastClean), Contents());
+  cluster.save_file("DONE", "2");
+  EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE", "2"}, {"part", "half"}}));
+  EXPECT_THAT(cluster.list_unclosed_paths(), IsEmpty());
+  EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/.mayfly-checkpoint/last-clean"));
+}
+
+TEST(KeptCommitTest, SlowArchiveDoesNotSkipTheLastCleanCut) {
+  MarkerCluster cluster({.limits = {20 * kKiB}});
+  cluster.save_file("input", std::string(100 * kKiB, 'x'));
+  for (const char* generation : {"1", "2", "3"}) cluster.save_file("DONE", generation);
+  cluster.open_file("part", "ha");
+  for (const char* generation : {"4", "5"}) cluster.save_file("DONE", generation);
+  EXPECT_EQ(cluster.get_checkpoint_after(1min)["DONE"], "5");
+  EXPECT_EQ(cluster.select_commit(KeptCommit::kLastClean)->at("DONE"), "3");
+}
+
+TEST(KeptCommitTest, ArchiveWithoutHardLinksKeepsTheLastCleanCommit) {
+  UncleanCluster cluster(Writer::kLive);
+  const SimulatedArchive::Faults faults{.before_operation = [](const Operation& operation) {
+    return operation.name == "link" ? Error{EPERM} : Status();
+  }};
+  cluster.get_archive().set_faults(faults);
+  for (const char* generation : {"2", "3"}) cluster.save_generation(generation);
+  EXPECT_EQ(cluster.select_commit(KeptCommit::kPrevious).get_code(), ENOENT);
+  SimulatedArchive archive = cluster.get_archive().make_copy();
+  archive.set_faults(faults);
+  EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kLastClean), make_first_generation());
+}
+
+TEST(KeptCommitTest, SelectionSurvivesAKillAtAnyCallAndCanBeUndone) {
+  MarkerCluster cluster;
+  FileSystem& file_system = cluster.get_survivor();
+  for (const char* path : {"/state/a", "/state/a/b"})
+    cluster.run_call(make_store_directory(file_system, path));
+  for (const char* name : {"a/b/part", "c", "same", "DONE"}) cluster.save_file(name, "1");
+  const Contents first = cluster.get_checkpoint_after(2s);
+  for (const char* path : {"/state/a/b/part", "/state/a/b", "/state/a", "/state/c"})
+    cluster.run_call(remove_store_entry(file_system, path));
+  cluster.run_call(make_store_directory(file_system, "/state/c"));
+  for (const char* name : {"a", "c/part", "DONE"}) cluster.save_file(name, "2");
+  const Contents second = cluster.get_checkpoint_after(2s);
+  SimulatedArchive archive = cluster.recover_copy("/saved");
+  archive.set_faults({.before_operation = [&](const Operation&) {
+    SimulatedArchive killed = archive.make_copy();
+    EXPECT_TRUE(prepare_checkpoint_restore(killed, "/saved", cluster.make_copy_recovery_options()));
+    EXPECT_THAT(get_contents(killed.get_tree("/saved")), testing::AnyOf(first, second));
+    return Status();
+  }});
+  EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kPrevious), first);
+  EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kPrevious), second);
+}
+
+}  // namespace
+}  // namespace mayfly
