@@ -1,4 +1,4 @@
-# Before Linux 6.6, a `read` that overlaps a change of the size can return zeros
+# Before Linux 6.6 and without the preload library, a `read` that overlaps a change of the size can return zeros
 
 State: open
 
@@ -7,12 +7,13 @@ State: open
   the file.
 - **Cause:** the kernel zeroes the last page while a reader copies it. Also, the daemon waits until that page
   is unreferenced before it changes the size, but a mapped page never is.
-- **Fix:** none: those kernels cannot map a descriptor that bypasses the page cache, and OPEN does not
-  announce a mapping.
-- **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; an
-  expected failure in the cached mode, as is `test_follower_reads_no_zeros_while_the_file_is_touched`, which
-  passed 6 of 6 runs but has the same race.
-- **Cost:** none.
+- **Fix:** for preloaded processes and the C API, whose [descriptors bypass the page cache](../direct-descriptors.md). Open
+  for cached descriptors: those of other programs, and those with `O_DIRECT`, whose short read the kernel completes through
+  the page cache. No error is possible there; see the evidence.
+- **Test:** `tests/cluster/preload/test_direct_descriptors.py::test_read_bypasses_the_page_cache`, also in the guests. Without
+  the library, `tests/cluster/page_cache/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites` and
+  `test_follower_reads_no_zeros_while_the_file_is_touched` are expected failures in the cached mode.
+- **Cost:** see the design.
 - **Failed attempts:** following the reading threads through `/proc`. A busy process that had once read the
   file delayed each append by 0.55 to 2.6 s.
   Dropping the page at the new size before a lower size is loaded was designed but not built: 45,000 reads of the

@@ -12,7 +12,8 @@ State: open
 - **Cause:** the daemon cannot tell whether the kernel has zeroed or dropped the call's page.
 - **Fix:** partial. A `write` takes its zeroed bytes from the caller's memory, and gives `EINTR` only if `/proc`
   hides that. A direct `read` gives it only if a written page of a file that its process maps was replaced or
-  has no record. The preload library and the C API retry reads, writes and `ftruncate`. Open without them, and for
+  has no record. The preload library and the C API retry reads, writes and `ftruncate`, and
+  [their descriptors are direct](../direct-descriptors.md), which removes the first case for stdio too. Open without them, and for
   the calls that they do not replace: those of stdio, `sendfile`, AIO and `io_uring`.
 - **Test:** `tests/cluster/page_cache/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`, and the tests
   `test_*_gives_no_eintr` of `tests/cluster/page_cache/test_hidden_calls.py`. Their cases `fuse` are expected failures. So is

@@ -8,14 +8,16 @@ State: open
 - **Cause:** two. The loaded size was capped at a padded page, below a write that had completed since the size
   was measured. And after 10 ms the daemon loaded a size without the inode lock; `fuse_change_attributes` then
   truncates the page cache to it, also after a later write has returned.
-- **Fix:** the cap never falls below a local write. A load needs the inode lock, held by the daemon or by a
-  caller that waits for the load. Open, by reasoning: where `/proc` hides the call, a caller that has waited 10
-  ms counts as that holder; and the load for a page fault after another node's truncate cannot wait for the
-  lock.
-- **Test:** `tests/cluster/page_cache/test_shared_extensions.py`, also in the guests. The open cases have none, because they could
-  not be shown. With hidden calls, that workload lost no store in 14 runs of 5 s on Linux 7.3, six of them with 13 writers on
-  one node, and in 4 on 6.1. The daemon's own request for the lock is queued by then, so only a `write` that was queued
-  earlier can pass the load, and no test can stop the kernel between setting the size and truncating.
+- **Fix:** the cap never falls below a local write. The reply to a write waits for every load of a smaller size, so no
+  store can follow it in time. Preloaded processes [write directly](../direct-descriptors.md), and need nothing more. A cached
+  write can hold a page lock that the load needs. So a load takes the inode lock, or borrows it from a caller until a write
+  shows that this does not hold it. A cached write that still meets such a load fails with `EIO` after 1 s, if its process
+  has mapped the range. Open, by reasoning: stores of another process, or into a mapping that is made just after that write.
+- **Test:** `tests/cluster/page_cache/test_shared_extensions.py`, also in the guests; `WriteDuringLoadTest` and
+  `LoadDoesNotBorrowTheInodeLockThatAWriteHolds` in `tests/unit/fuse/page_cache_test.cc`, whose kernel stops between setting
+  the size and truncating. No test can stop a real one there. `CachedWriteOfAProcessWithoutAMappingSucceeds` has the open case.
 - **Cost:** a `stat` or `read` that finds a new size waits for its node's `fsync` of the file.
 - **Failed attempts:** with only the first change, 3 of 3 runs on Linux 7.3 and 1 of 4 on 5.10 and 6.1 still
   lost stores.
+  Failing the write whatever its process has mapped gave `EIO` to programs that only write, read and truncate. Never borrowing
+  the lock would fail a hidden `lseek` after every truncate on another node, since that call holds it.

@@ -9,7 +9,7 @@ import pytest
 
 from support.client import Client, read_file
 from support.expected_failures import require_success
-from support.posix import (MIB, map_beyond_end, map_file, open_descriptor, run_in_parallel)
+from support.posix import MIB, map_beyond_end, map_file, open_descriptor, run_in_parallel
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]

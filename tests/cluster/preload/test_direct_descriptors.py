@@ -187,6 +187,18 @@ def test_further_mapping_drops_no_page(client, paths, map_again):
     assert client.call(is_first_page_cached, address)
 
 
+def test_remote_extension_drops_no_page(client, paths):
+    paths[0].write_bytes(bytes(2 * mmap.PAGESIZE))
+    descriptor = client.call(os.open, "file", os.O_RDWR)
+    address = client.call(map_beyond_end, descriptor, MIB)
+    client.call(store_bytes, address, b"new")
+    os.truncate(paths[1], MIB)
+    client.call(store_bytes, address + MIB - 3, b"end")
+    assert client.call(is_first_page_cached, address)
+    client.call(os.fsync, descriptor)
+    assert paths[2].read_bytes() == b"new" + bytes(MIB - 6) + b"end"
+
+
 def test_mapping_has_the_access_mode_of_its_descriptor(client, paths):
     paths[0].write_bytes(b"old")
     client.call(map_twice, client.call(os.open, "file", os.O_RDWR))

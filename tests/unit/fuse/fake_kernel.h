@@ -45,6 +45,7 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
 
   Task<Status> run_with_inode_lock(FileId /*file*/,
                                    std::function<Task<Status>()> operation) override {
+    if (inode_lock_delay > Duration()) co_await sleep_for(inode_lock_delay);
     const bool was_writing = std::exchange(is_writing, false);
     const Status status = co_await operation();
     is_writing = was_writing;
@@ -65,7 +66,8 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
       link_count = attributes.link_count;
       mode = attributes.mode;
       size = attributes.size;
-      pages.erase(pages.lower_bound(size), pages.end());
+      if (truncation_delay > Duration()) co_await sleep_for(truncation_delay);
+      pages.erase(pages.lower_bound(attributes.size), pages.end());
     }
     co_return co_await get_attributes(file);
   }
@@ -88,6 +90,8 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
   bool is_writing = false;  ///< Continuous writes make it ignore all loads.
   bool is_mapped = true;
   size_t ignored_load_count = 0;
+  Duration truncation_delay = {};  ///< Between the steps of a load.
+  Duration inode_lock_delay = {};
   Status load_status;
 };
 

@@ -128,6 +128,65 @@ TEST_F(PageCacheTest, ShortReadDuringAResizeFailsNoPageFault) {
   revalidate_file();
 }
 
+TEST_F(PageCacheTest, LoadDoesNotBorrowTheInodeLockThatAWriteHolds) {
+  look_up_file();
+  const KernelFile file = open_file(/*is_read_write=*/true);
+  truncate_remotely(100);
+  const Attributes attributes = get_attributes();
+  kernel.inode_lock_delay = 45ms;
+  const auto revalidate_after_a_write = [&]() -> Task<Status> {
+    cache.find_zeroing(file, 0, Page(1));
+    const TimePoint start_time = local.get_executor().get_time();
+    const Status status = co_await cache.revalidate_file(attributes);
+    EXPECT_GE(local.get_executor().get_time() - start_time, kernel.inode_lock_delay);
+    co_return status;
+  };
+  EXPECT_TRUE(local.run_task(cache.lend_inode_lock(id, revalidate_after_a_write())));
+  EXPECT_EQ(kernel.size, 100);
+}
+
+class WriteDuringLoadTest : public PageCacheTest {
+ protected:
+  /// Writes the third page while the load for a READ is between setting a lower size and discarding
+  /// the pages beyond it. After a success, it stores into that page.
+  Status write_and_store(bool is_direct, Duration truncation_delay) {
+    look_up_file();
+    KernelFile file = open_file(/*is_read_write=*/true);
+    truncate_remotely(100);
+    kernel.truncation_delay = truncation_delay;
+    EXPECT_TRUE(local.run_task(cache.read_pages(file, page_size, page_size)));
+    file.is_direct = is_direct;
+    const Page bytes(1, std::byte{'w'});
+    EXPECT_TRUE(local.run_task(local_files.write_file(file.handle, offset, bytes)));
+    const Status status =
+        local.run_task(cache.finish_write(file, {id, offset, offset + 1}, offset));
+    if (status) kernel.pages[offset] = bytes;
+    local.run_task(sleep_for(truncation_delay));
+    return status;
+  }
+
+  const uint64_t offset = 2 * page_size;
+};
+
+TEST_F(WriteDuringLoadTest, StoreAfterADirectWriteSurvives) {
+  EXPECT_TRUE(write_and_store(/*is_direct=*/true, 5s));
+  EXPECT_TRUE(kernel.pages.contains(offset));
+}
+
+TEST_F(WriteDuringLoadTest, StoreAfterACachedWriteSurvives) {
+  EXPECT_TRUE(write_and_store(/*is_direct=*/false, 500ms));
+  EXPECT_TRUE(kernel.pages.contains(offset));
+}
+
+TEST_F(WriteDuringLoadTest, CachedWriteFailsIfTheLoadMayWaitForItsPage) {
+  EXPECT_EQ(write_and_store(/*is_direct=*/false, 5s).get_code(), EIO);
+}
+
+TEST_F(WriteDuringLoadTest, CachedWriteOfAProcessWithoutAMappingSucceeds) {
+  cache.set_mapping_inspector([](pid_t, FileRange) -> Task<bool> { co_return false; });
+  EXPECT_TRUE(write_and_store(/*is_direct=*/false, 5s));
+}
+
 TEST_F(PageCacheTest, ExtensionByALocalWriteDropsThePaddingThatAnotherNodeHasFilled) {
   truncate_remotely(100);
   look_up_file();

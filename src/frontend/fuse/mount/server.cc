@@ -105,6 +105,7 @@ class SessionServer final : public FuseServer {
     RETURN_IF_ERROR(notifier_.start_threads());
     RETURN_IF_ERROR(inspector_.start_threads());
     const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
+    page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));
     const fuse_custom_io io = {.writev = write_reply,
                                .read = [](int descriptor, void* buffer, size_t size, void*) {
                                  return ::read(descriptor, buffer, size);
@@ -134,6 +135,13 @@ class SessionServer final : public FuseServer {
  private:
   Task<bool> may_hold_inode_lock(pid_t thread) {
     const auto query = [thread] { return is_call_without_inode_lock(thread); };
+    co_return !co_await inspector_.try_query(query);
+  }
+
+  Task<bool> may_map_range(pid_t thread, FileRange range) {
+    const auto query = [thread, range, device = private_files_.get_mount_device()] {
+      return is_range_unmapped(thread, range, device);
+    };
     co_return !co_await inspector_.try_query(query);
   }
 

@@ -35,7 +35,10 @@ class FileOperations final : public KernelFiles {
         writers_(inspector) {}
 
   /// Makes all files bypass the page cache, apart from their mappings. Thread-safe.
-  void enable_direct_reads() { uses_direct_reads_ = true; }
+  void enable_direct_reads() {
+    uses_direct_reads_ = true;
+    page_cache_.record_explicit_invalidation();
+  }
 
   /// Thread-safe.
   void set_mount_device(dev_t device) { writers_.set_mount_device(device); }

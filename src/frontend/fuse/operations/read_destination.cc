@@ -79,6 +79,16 @@ bool has_writable_mapping(const std::string& maps, dev_t device, FileId file,
   });
 }
 
+bool is_range_unmapped(pid_t thread, FileRange range, dev_t device) {
+  const std::string maps = read_thread_file(thread, "maps");
+  const auto overlaps_range = [&](const Mapping& mapping) {
+    return mapping.file == range.file && mapping.offset < range.end &&
+           range.begin < mapping.offset + mapping.addresses.length;
+  };
+  return !maps.empty() &&
+         std::ranges::none_of(find_writable_mappings(maps, device), overlaps_range);
+}
+
 ReadDestination find_read_destination(pid_t thread, FileRange source, dev_t device) {
   const std::string maps = read_thread_file(thread, "maps");
   const std::vector<Mapping> mappings = find_writable_mappings(maps, device);

@@ -33,6 +33,10 @@ ReadDestination find_read_destination(pid_t thread, FileRange source, dev_t devi
 bool has_writable_mapping(const std::string& maps, dev_t device, FileId file,
                           AddressRange addresses = {0, SIZE_MAX});
 
+/// Returns whether /proc shows that the process of `thread` has no shared writable mapping of
+/// `range`, whose file is on `device`. Call it on `PrivateThreads`.
+bool is_range_unmapped(pid_t thread, FileRange range, dev_t device);
+
 /// Returns whether /proc shows `thread` blocked in `F_OFD_SETLKW`, which FUSE does not distinguish
 /// from `F_SETLKW`.
 bool is_waiting_for_ofd_lock(pid_t thread);

@@ -149,6 +149,11 @@ Task<Result<MappedPages::Transfer>> PageCache::begin_write(KernelFile file, uint
 
 Task<Status> PageCache::finish_write(KernelFile file, FileRange range, uint64_t stored_offset) {
   const FilePointer cached = files_.at(file.id);
+  const uint64_t stored_end = stored_offset + range.end - range.begin;
+  if (const Status ordered = co_await wait_for_smaller_loads(file, stored_end); !ordered) {
+    co_await abort_write(file, range);
+    co_return ordered;
+  }
   if (!file.is_direct) {
     if (stored_offset != range.begin) {
       co_await abort_write(file, range);
@@ -182,8 +187,7 @@ Task<Status> PageCache::finish_write(KernelFile file, FileRange range, uint64_t 
   if (cached->retry_count > 0)
     CO_RETURN_IF_ERROR(co_await lend_inode_lock(file.id, wait_for_retries()));
   if (!cached->has_pages) co_return {};
-  co_return co_await apply_external_write(
-      {file.id, stored_offset, stored_offset + range.end - range.begin});
+  co_return co_await apply_external_write({file.id, stored_offset, stored_end});
 }
 
 Task<> PageCache::abort_write(KernelFile file, FileRange range) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <bitset>
 #include <memory>
 
@@ -27,12 +28,19 @@ class PageCache {
   using LockInspector = std::function<Task<bool>(pid_t)>;
   /// Returns whether a thread is blocked in a page fault.
   using FaultInspector = std::function<Task<bool>(pid_t)>;
+  /// Returns whether the process of a thread may have a writable shared mapping of a range.
+  using MappingInspector = std::function<Task<bool>(pid_t, FileRange)>;
 
   PageCache(Executor& executor, FileSystem& file_system, KernelPages& pages,
             KernelDescriptors& descriptors, uint64_t memory_bytes,
             LockInspector may_hold_inode_lock = {}, FaultInspector is_in_page_fault = {});
 
   MappedPages& get_mapped_pages() { return mapped_pages_; }
+
+  void set_mapping_inspector(MappingInspector inspector) { may_map_range_ = std::move(inspector); }
+
+  /// Records that the kernel keeps the pages below a size that it loads. Thread-safe.
+  void record_explicit_invalidation() { does_load_drop_pages_ = false; }
 
   /// Registers `file`, even on failure, and revalidates it. With `is_emptied`, the kernel sets the
   /// size to 0 after the reply.
@@ -168,10 +176,14 @@ class PageCache {
     bool is_locked = false;
     bool is_requested = false;
     size_t user_count = 0;
-    size_t lender_count = 0;                      ///< Calls of `lend_inode_lock`.
-    size_t borrower_count = 0;                    ///< The loads that rely on them.
-    absl::btree_set<uint64_t> unprotected_sizes;  ///< Of the loads that could not wait for it.
+    size_t lender_count = 0;                       ///< Calls of `lend_inode_lock`.
+    size_t borrower_count = 0;                     ///< The loads that rely on them.
+    absl::btree_set<uint64_t> unprotected_sizes;   ///< Of the loads that could not wait for it.
+    absl::btree_multiset<uint64_t> pending_sizes;  ///< Of all loads in progress.
+    bool has_write_since_lending = false;          ///< So no lender holds the lock.
     Condition changed;
+
+    bool is_lent() const { return lender_count > 0 && !has_write_since_lending; }
   };
 
   struct CachedFile {
@@ -195,6 +207,7 @@ class PageCache {
     bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
     bool has_cached_write = false;      ///< In progress; its caller holds the inode lock.
     bool was_loaded = false;
+    bool is_raising_size = false;       ///< In `try_raise_size`.
     bool has_overdue_reply = false;     ///< The kernel may apply a forced reply at any time.
     bool has_pinned_last_page = false;  ///< `drop_padding` has timed out before.
     bool needs_link_count = false;      ///< `repair_link_count` holds the inode lock.
@@ -243,6 +256,11 @@ class PageCache {
   // In page_cache_syncs.cc.
   Task<Status> apply_changes(FilePointer cached, FileChanges changes);
 
+  // In page_cache_mapped_sizes.cc.
+  Task<Status> wait_for_smaller_loads(KernelFile file, uint64_t end);
+  Task<Result<bool>> try_raise_size(CachedFile& cached, Attributes attributes,
+                                    KernelAttributes kernel);
+
   // In page_cache_updates.cc.
   Task<> raise_kernel_size(FileId file, uint64_t size);
   Task<> extend_before_truncate_reply(FileId file, uint64_t size);
@@ -264,6 +282,7 @@ class PageCache {
   KernelDescriptors& descriptors_;
   const LockInspector may_hold_inode_lock_;
   const FaultInspector is_in_page_fault_;
+  MappingInspector may_map_range_;
   MappedPages mapped_pages_;
   PageExtents page_extents_{executor_, file_system_};
   absl::flat_hash_map<FileId, FilePointer> files_;
@@ -273,6 +292,7 @@ class PageCache {
   std::bitset<65521> hard_linked_files_;
   uint64_t serial_ = 0;
   bool is_polling_ = false;
+  std::atomic<bool> does_load_drop_pages_ = true;
   CreditPool closed_file_slots_;
   Condition retries_finished_;
   Condition size_update_changed_;

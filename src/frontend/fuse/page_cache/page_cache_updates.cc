@@ -85,7 +85,8 @@ Task<Result<MappedPages::PageData>> PageCache::read_pages(KernelFile file, uint6
 /// Replaces `KernelDescriptors::load_attributes`. After it has set a new size, the kernel discards
 /// the bytes beyond it, even those that a cached `write` and later stores have meanwhile put there.
 /// The inode lock excludes such a write. Without that lock the load is skipped, as if the kernel
-/// had ignored it, unless it is for a READ, which the lock's holder may be waiting for.
+/// had ignored it, unless it is for a READ, which the lock's holder may be waiting for. A write
+/// that passes a load all the same meets `wait_for_smaller_loads`.
 Task<Result<KernelAttributes>> PageCache::load_size(
     CachedFile& cached, KernelDescriptors::AttributesFunction fetch_attributes,
     bool is_for_pending_read) {
@@ -100,29 +101,35 @@ Task<Result<KernelAttributes>> PageCache::load_size(
   bool is_protected = true;
   if (!cached.needs_link_count && std::ranges::any_of(cached.handles, has_cached_writes)) {
     if (!std::exchange(hold->is_requested, true)) executor_.spawn(hold_inode_lock(file, hold));
-    if (!hold->is_locked && hold->lender_count == 0)
-      co_await hold->changed.wait(executor_.get_time() + kInodeLockTimeout);
-    is_protected = hold->is_locked || hold->lender_count > 0;
+    const TimePoint deadline = executor_.get_time() + kInodeLockTimeout;
+    while (!hold->is_locked && !hold->is_lent() && co_await hold->changed.wait(deadline)) {
+    }
+    is_protected = hold->is_locked || hold->is_lent();
   }
   if (!is_protected && !is_for_pending_read) {
     if (--hold->user_count == 0) hold->changed.notify_all();
     CO_RETURN_IF_ERROR(co_await fetch_attributes());
     co_return co_await descriptors_.get_attributes(file);
   }
-  const bool is_borrower = !is_for_pending_read && !hold->is_locked && hold->lender_count > 0;
+  const bool is_borrower = !is_for_pending_read && !hold->is_locked && hold->is_lent();
   if (is_borrower) ++hold->borrower_count;
+  std::optional<uint64_t> size;
   const auto fetch_and_record = [&]() -> Task<Result<Attributes>> {
     Result<Attributes> attributes = co_await fetch_attributes();
     if (!attributes) co_return attributes;
     attributes->link_count = std::max(attributes->link_count, min_link_count);
     mapped_pages_.get_written_pages().record_truncation({file, attributes->size, kMaxFileSize});
     if (hold->is_requested && !hold->is_locked) hold->unprotected_sizes.insert(attributes->size);
+    size = attributes->size;
+    hold->pending_sizes.insert(*size);
     co_return attributes;
   };
   Result<KernelAttributes> kernel =
       co_await descriptors_.load_attributes(file, std::cref(fetch_and_record), is_for_pending_read);
   if (is_borrower) --hold->borrower_count;
-  if (--hold->user_count == 0 || is_borrower) hold->changed.notify_all();
+  if (size) hold->pending_sizes.erase(hold->pending_sizes.find(*size));
+  --hold->user_count;
+  hold->changed.notify_all();
   co_return kernel;
 }
 
@@ -132,6 +139,7 @@ Task<Status> PageCache::lend_inode_lock(FileId file, Task<Status> operation) {
   if (!cached->inode_lock) cached->inode_lock = std::make_shared<InodeLockHold>();
   const std::shared_ptr<InodeLockHold> hold = cached->inode_lock;
   ++hold->lender_count;
+  hold->has_write_since_lending = false;
   hold->changed.notify_all();
   const Status status = co_await operation;
   --hold->lender_count;
@@ -155,6 +163,7 @@ PageCache::Zeroing PageCache::find_zeroing(KernelFile file, uint64_t offset,
   };
   Zeroing zeroing = Zeroing::kNone;
   InodeLockHold& hold = *cached.inode_lock;
+  hold.has_write_since_lending = true;
   for (const uint64_t size : hold.unprotected_sizes) {
     // The kernel may have been in the middle of the tail when the server received it.
     const PageView tail = get_tail(size);
@@ -297,6 +306,7 @@ Task<> PageCache::prepare_forced_reply(Attributes& attributes, bool is_truncate)
         attributes.size = kernel->size;
     }
   }
+  while (cached && cached->is_raising_size) co_await size_update_changed_.wait();
   const TimePoint deadline = executor_.get_time() + kMaxReplyDelay;
   get_forced_reply_deadline(attributes.id) = deadline;
   if (!cached) co_return;
@@ -370,6 +380,11 @@ Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes att
   std::optional<KernelAttributes> old_kernel;
   if (std::exchange(cached.was_loaded, true) || cached.has_pages || cached.forced_reply) {
     CO_ASSIGN_OR_RETURN(old_kernel, co_await get_kernel_attributes(cached));
+    CO_ASSIGN_OR_RETURN(const bool is_raised,
+                        co_await try_raise_size(cached, attributes, *old_kernel));
+    if (is_raised) {
+      CO_ASSIGN_OR_RETURN(old_kernel, co_await get_kernel_attributes(cached));
+    }
     // `execve` checks the kernel's mode.
     if (old_kernel->mode == attributes.mode && is_current(*old_kernel, attributes.size))
       co_return true;
