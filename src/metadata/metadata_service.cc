@@ -1,6 +1,7 @@
 #include "metadata/metadata_service.h"
 
 #include "base/planted_bug.h"
+#include "metadata/files/append_tails.h"
 #include "metadata/files/appends.h"
 #include "metadata/files/chunks.h"
 #include "metadata/files/data_search.h"
@@ -52,7 +53,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<GetInode, SetAttributes, PublishEntryChanges>(server);
   handle_requests<SetLock, TestLock, ConfirmLocks>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
-  handle_requests<AddWriter, PublishWrites, ReserveAppend>(server);
+  handle_requests<AddWriter, PublishWrites, ReserveAppend, SetAppendTail>(server);
   handle_requests<AddUser, RemoveUser>(server);
   handle_requests<ExtendFile, CheckWriteSpace, AwaitWrites, UpdateMounts>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);

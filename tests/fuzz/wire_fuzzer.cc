@@ -35,7 +35,7 @@ using MessageTypes = boost::mp11::mp_list<
     GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty, FreeDirectory, BeginMove,
     GetParents, LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile,
     CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges,
-    AddUser, RemoveUser, OfferRepair, UpdateMounts, UpdateMount>;
+    AddUser, RemoveUser, SetAppendTail, RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

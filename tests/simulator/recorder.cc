@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fs/io/append_call.h"
+
 namespace mayfly {
 namespace {
 
@@ -136,9 +138,18 @@ Task<Status> Recorder::call_on_handle(Operation& operation) {
     case kWrite:
       if (operation.is_allocation)
         co_return co_await files.allocate_range(handle, make_allocation(operation));
+      // As the mount does for a write that may be at the end of the file.
+      if (operation.start.tick % 2 == 0) {
+        const Status status = co_await files.write_file_if(handle, operation.offset, bytes, {});
+        if (status.get_code() != ECANCELED && status.get_code() != EALREADY) co_return status;
+      }
       co_return co_await files.write_file(handle, operation.offset, bytes);
     case kAppend: {
-      CO_ASSIGN_OR_RETURN(operation.offset, co_await files.append_file(handle, bytes));
+      const auto call = std::make_shared<AppendCall>();
+      if (operation.start.tick % 2 == 0) files.set_append_call(handle, call);
+      const Result<uint64_t> offset = co_await files.append_file(handle, bytes);
+      call->mark_ended();
+      CO_ASSIGN_OR_RETURN(operation.offset, offset);
       co_return {};
     }
     case kLock:

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "fs/cache/mount_updates.h"
+#include "fs/io/append_call.h"
 #include "fs/io/following.h"
 #include "fs/io/writes.h"
 #include "fs/locks/lock_fence.h"
@@ -85,6 +86,10 @@ void start_client(Client& client) {
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
   client.node.endpoint.handle_calls<UpdateMount>(
       [&client](CallContext&, UpdateMount request) { return serve_mount_update(client, request); });
+  client.node.endpoint.handle_calls<RecallAppendTurn>(
+      [&client](CallContext&, RecallAppendTurn request) {
+        return serve_recall_append_turn(client, request);
+      });
   client.node.endpoint.handle_calls<ReportProgress>(
       [&client](CallContext&, ReportProgress request) {
         return serve_report_progress(client, request);

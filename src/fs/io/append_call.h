@@ -3,16 +3,21 @@
 #include <functional>
 
 #include "base/condition.h"
+#include "base/result.h"
 
 namespace mayfly {
+
+struct Client;
+struct RecallAppendTurn;
 
 /// One system call that may consist of several `FileSystem::append_file`. From its first append on
 /// it has the file's *turn*: the appends of other nodes wait until it has ended.
 struct AppendCall {
   /// Starts to find out whether the call has ended. It is called once, if another node waits.
   std::function<void()> request_end;
-  bool may_continue = true;   ///< Another append may follow the present one.
-  uint64_t first_serial = 0;  ///< Of its first `ReserveAppend`, or 0.
+  bool may_continue = true;      ///< Another append may follow the present one.
+  bool may_use_reserve = false;  ///< The present append continues an atomic one in a full store.
+  uint64_t first_serial = 0;     ///< Of its first `ReserveAppend`, or 0.
   bool has_ended = false;
   Condition ended;
 
@@ -21,5 +26,7 @@ struct AppendCall {
     ended.notify_all();
   }
 };
+
+Task<Result<bool>> serve_recall_append_turn(Client& client, RecallAppendTurn request);
 
 }  // namespace mayfly

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "base/verify.h"
+#include "fs/io/append_call.h"
 #include "fs/io/chunk_reads.h"
 #include "fs/io/local_placement.h"
 #include "fs/io/write_payload.h"
@@ -334,11 +335,31 @@ Task<Result<RangeContents>> inspect_interrupted_range(Client& client, FileState&
                                                               : RangeContents::kResumable;
 }
 
-/// Stores `bytes` in the range of `reservation`. An earlier attempt may have stored them if
-/// `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`.
+/// Leaves the inode's primary a copy of `bytes` from the second of `pieces` on.
 ///
 /// A full store must refuse an append before its first piece. So the later pieces are admitted in
 /// advance, and use the reserve if other writes have taken their space since.
+Task<Status> prepare_append_tail(Client& client, FileState& file, AppendRange range,
+                                 std::span<const ChunkPiece> pieces,
+                                 std::span<const std::byte> bytes, RequestScope scope) {
+  for (const ChunkPiece& piece : pieces.subspan(1)) {
+    // The earlier pieces may be stored on the same nodes.
+    const CheckWriteSpace request{piece.end - range.offset};
+    CO_RETURN_IF_ERROR(co_await client.shards.call(piece.shard, request, scope));
+  }
+  const uint64_t head_length = pieces.front().end - range.offset;
+  SetAppendTail request{file.get_id(), range.id};
+  co_await RunUnlocked([&] { request.head_checksum = compute_crc32c(bytes.first(head_length)); },
+                       head_length >= kMinBulkBytes);
+  WritePayload payload(client.memory, request.blocks, pieces.front().end,
+                       bytes.subspan(head_length));
+  scope.payload = &payload;
+  co_return co_await client.shards.call(file.get_shard(), request, scope);
+}
+
+/// Stores `bytes` in the range of `reservation`. An earlier attempt may have stored them if
+/// `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`. Fails with
+/// ECANCELED, and stores nothing, if another write has taken the start of the range.
 Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservation& reservation,
                                  std::span<const std::byte> bytes, bool is_resumed,
                                  RequestScope scope) {
@@ -347,23 +368,37 @@ Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservat
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
   const ChunkMap map{client.node.layout, file.get_id(), file.inode.local_range};
   const std::vector<ChunkPiece> pieces = map.split_range(offset, offset + bytes.size());
-  for (size_t index = 1; index < pieces.size() && !is_resumed; ++index) {
-    // The earlier pieces may be stored on the same nodes.
-    const CheckWriteSpace request{pieces[index].end - offset};
-    const Status status = co_await client.shards.call(pieces[index].shard, request, scope);
+  const AppendCall* const call = file.activity->append_call.get();
+  const bool may_use_reserve = is_resumed || (call && !call->has_ended && call->may_use_reserve);
+  const bool has_tail = pieces.size() > 1 && !may_use_reserve;
+  if (has_tail) {
+    const Status status =
+        co_await prepare_append_tail(client, file, reservation.range, pieces, bytes, scope);
     if (status.get_code() == ENOSPC) reservation.stored_prefix = {offset, offset};
     CO_RETURN_IF_ERROR(status);
   }
+  Status status;
+  uint64_t stored_end = offset;
   // One piece at a time, so that no stored piece follows a missing one.
   for (const ChunkPiece& piece : pieces) {
-    const Status status = co_await write_chunk(
-        client, file, progress, piece, bytes.subspan(piece.begin - offset, piece.end - piece.begin),
-        {}, scope, /*may_use_reserve=*/is_resumed || piece.begin > offset);
-    if (status.get_code() == ENOSPC && !is_resumed)
-      reservation.stored_prefix = {offset, piece.begin};
-    CO_RETURN_IF_ERROR(status);
+    const bool is_first = !is_resumed && piece.begin == offset;
+    WriteFilter filter;
+    if (is_first && !is_bug_planted("append_overwrites_write")) filter.expected_bytes.emplace();
+    status = co_await write_chunk(client, file, progress, piece,
+                                  bytes.subspan(piece.begin - offset, piece.end - piece.begin),
+                                  filter, scope, may_use_reserve || !is_first);
+    if (!status) break;
+    stored_end = piece.end;
   }
-  co_return {};
+  const bool is_full = status.get_code() == ENOSPC;
+  if (has_tail && (status || is_full || status.get_code() == ECANCELED)) {
+    const SetAppendTail request{file.get_id(), reservation.range.id};
+    const Status erased = co_await client.shards.call(file.get_shard(), request, scope);
+    // The primary must not complete an append whose caller has got a short count or repeats it.
+    if (!status) CO_RETURN_IF_ERROR(erased);
+  }
+  if (is_full && !is_resumed) reservation.stored_prefix = {offset, stored_end};
+  co_return status;
 }
 
 }  // namespace
@@ -473,6 +508,11 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                          file.get_id());
   }
   activity.append_serial = client.shards.get_next_serial();
+  if (AppendCall* const call = activity.append_call.get(); call != nullptr && !call->has_ended) {
+    if (call->first_serial == 0) call->first_serial = activity.append_serial;
+    request.first_serial = call->first_serial;
+    request.keeps_turn = call->may_continue;
+  }
   const auto reserve_and_fill = [&]() -> Task<Result<uint64_t>> {
     CO_ASSIGN_OR_RETURN(const AppendRange range,
                         co_await client.shards.call(file.get_shard(), request, scope));
@@ -482,8 +522,13 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
       co_return make_error(EIO, "file {} was extended over a part of an interrupted append",
                            file.get_id());
     }
-    CO_RETURN_IF_ERROR(
-        co_await fill_appended_range(client, file, *reservation, bytes, is_resumed, scope));
+    const Status status =
+        co_await fill_appended_range(client, file, *reservation, bytes, is_resumed, scope);
+    if (status.get_code() == ECANCELED) {
+      reservation.reset();
+      co_return Error{kConflict};
+    }
+    CO_RETURN_IF_ERROR(status);
     co_return range.offset;
   };
   const Result<uint64_t> offset = co_await reserve_and_fill();

@@ -3,31 +3,13 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "metadata/files/append_tails.h"
 #include "metadata/files/chunks.h"
 #include "metadata/files/growth.h"
 #include "metadata/writers/writers.h"
 
 namespace mayfly {
 namespace {
-
-struct CancelledAppend {
-  AppendId id;
-  bool is_partial = false;  ///< The file keeps a part of its bytes.
-};
-
-/// The record of a file that has had an append.
-struct AppendState {
-  AppendRange
-      last_range;         ///< It ends at `Inode::append_end`, unless it was cancelled or truncated.
-  AppendId last_attempt;  ///< The latest request that has received `last_range`.
-  std::vector<CancelledAppend> cancelled;
-};
-
-RecordKey<AppendState> make_append_key(FileId file) { return {make_key('A', file.value)}; }
-
-AppendState load_append_state(const MetadataShard& shard, FileId file) {
-  return load_record(shard.get_store(), make_append_key(file)).value_or(AppendState());
-}
 
 bool has_unfilled_range(const Inode& inode, const ReserveAppend& request) {
   return inode.append_end > std::max(inode.size, request.minimum_offset) &&
@@ -44,10 +26,15 @@ bool may_have_unpublished_writes(const Inode& inode, LeasedNode appender) {
 }
 
 /// Cancels the part of the last range that has no data. The attempt that owns it must have ended.
-/// Returns kConflict during the grace period of a node that has stored a part and may resume.
 Task<Status> cancel_unfilled_range(MetadataOperation operation, FileId file, Inode inode) {
   MetadataShard& shard = operation.shard;
   const uint64_t generation = inode.generation;
+  if (find_tail_owner(shard, file)) {
+    // The latch's owner may be draining this very append.
+    const std::optional<FileLatch> latch = shard.try_latch_file(file);
+    if (!latch) co_return Error{kConflict};
+    CO_RETURN_IF_ERROR(co_await complete_append(shard, file));
+  }
   inode.chunk_limit = divide_rounding_up(inode.append_end, shard.get_context().layout.chunk_size);
   // This also makes the shards of the range commit or refuse the writes of an evicted node.
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode, inode.size));
@@ -64,14 +51,7 @@ Task<Status> cancel_unfilled_range(MetadataOperation operation, FileId file, Ino
   Mutation mutation;
   if (inode.size < inode.append_end) {
     AppendState state = load_append_state(shard, file);
-    const LeasedNode appender = state.last_attempt.sender;
-    const bool is_partial = inode.size > state.last_range.offset;
-    if (is_partial && appender.node != operation.get_sender().node && is_evicted(shard, appender) &&
-        shard.get_evictions().is_in_grace_period(appender.node)) {
-      co_return make_error(kConflict, "evicted node {} may resume an append to file {}",
-                           appender.node, file);
-    }
-    state.cancelled.push_back({state.last_range.id, is_partial});
+    state.cancelled.push_back({state.last_range.id, inode.size > state.last_range.offset});
     put_record(mutation, make_append_key(file), state);
     inode.append_end = inode.size;
   }
@@ -119,8 +99,14 @@ Result<AppendRange> submit_range(MetadataOperation operation, const ReserveAppen
     return cancelled.id.sender.node == id.sender.node && cancelled.id < id &&
            (!request.interrupted || cancelled.id != request.interrupted->id);
   });
-  if (range.id == id) state.last_range = range;
-  if (range.id == state.last_range.id) state.last_attempt = id;
+  if (range.id == id) {
+    state.last_range = range;
+    erase_append_tail(mutation, state);
+  }
+  if (range.id == state.last_range.id) {
+    state.last_attempt = id;
+    state.has_turn = request.keeps_turn;
+  }
   put_record(mutation, make_append_key(request.file), state);
   return operation.attempt.submit_with_reply(std::move(mutation), range);
 }
@@ -169,9 +155,37 @@ Task<Result<AppendRange>> resume_or_assign_range(MetadataOperation operation,
   co_return co_await assign_range(operation, request);
 }
 
-}  // namespace
+/// Returns whether `request` belongs to the `AppendCall` that has the turn.
+bool has_turn(MetadataOperation operation, const ReserveAppend& request) {
+  const AppendState state = load_append_state(operation.shard, request.file);
+  return state.has_turn && state.last_attempt.sender == operation.get_sender() &&
+         request.first_serial && *request.first_serial <= state.last_attempt.serial;
+}
 
-Task<Result<AppendRange>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
+/// Waits until no call of another node has the turn.
+Task<Status> recall_turn(MetadataOperation operation, FileId file) {
+  constexpr int kMaxAttemptCount = 100;  // The sender may have given up.
+  MetadataShard& shard = operation.shard;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const AppendState state = load_append_state(shard, file);
+    const std::vector holders{state.last_attempt.sender};
+    if (!state.has_turn || holders.front() == operation.get_sender() ||
+        is_bug_planted("append_turn_ignored")) {
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
+    if (std::ranges::count(inode.writers, holders.front()) == 0) co_return {};
+    const RecallAppendTurn request{.file = file, .serial = state.last_attempt.serial};
+    CO_ASSIGN_OR_RETURN(const std::vector<bool> is_kept,
+                        co_await shard.get_holders().call_writers(request, holders));
+    if (!is_kept.front()) co_return {};
+    // The call may wait for the latch, whose owner may be draining this very append.
+    if (!shard.try_latch_file(file)) break;
+  }
+  co_return Error{kConflict};
+}
+
+Task<Result<AppendRange>> reserve_range(MetadataOperation operation, const ReserveAppend& request) {
   KeyedSemaphore<FileId>& queues = operation.shard.get_append_queues();
   co_await queues.acquire(request.file);
   Result<AppendRange> range = co_await resume_or_assign_range(operation, request);
@@ -179,9 +193,26 @@ Task<Result<AppendRange>> serve_request(MetadataOperation operation, const Reser
   co_return range;
 }
 
+}  // namespace
+
+Task<Result<AppendRange>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
+  if (has_turn(operation, request)) co_return co_await reserve_range(operation, request);
+  KeyedSemaphore<FileId>& queues = operation.shard.get_turn_queues();
+  co_await queues.acquire(request.file);
+  const Status recalled = co_await recall_turn(operation, request.file);
+  Result<AppendRange> range = AppendRange();
+  if (recalled) range = co_await reserve_range(operation, request);
+  queues.release(request.file);
+  CO_RETURN_IF_ERROR(recalled);
+  co_return range;
+}
+
 void erase_append_state(const MetadataShard& shard, Mutation& mutation, FileId file) {
   RecordKey<AppendState> key = make_append_key(file);
-  if (shard.get_store().get_record(key.bytes)) erase_record(mutation, std::move(key));
+  std::optional<AppendState> state = load_record(shard.get_store(), key);
+  if (!state) return;
+  erase_append_tail(mutation, *state);
+  erase_record(mutation, std::move(key));
 }
 
 }  // namespace mayfly

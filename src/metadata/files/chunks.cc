@@ -48,8 +48,14 @@ Status merge_block(Block& block, const BlockList& stored, const ByteMask& mask) 
   return {};
 }
 
+/// The bytes may be those of an evicted sender's own earlier attempt, whose reply has expired.
+Error refuse_write(MetadataOperation operation) {
+  return Error{is_evicted(operation.shard, operation.get_sender()) ? kLeaseEnded : ECANCELED};
+}
+
 /// No mutation of the range of `request` may be pending.
-Task<Status> check_stored_bytes(MetadataShard& shard, const WriteData& request) {
+Task<Status> check_stored_bytes(MetadataOperation operation, const WriteData& request) {
+  MetadataShard& shard = operation.shard;
   const FileRange range = request.update.range;
   CO_ASSIGN_OR_RETURN(const BlockList stored,
                       co_await read_with_repair(shard.get_context(), shard.get_primary(), range));
@@ -59,7 +65,7 @@ Task<Status> check_stored_bytes(MetadataShard& shard, const WriteData& request) 
     copy_blocks(stored, range.begin, bytes);
     checksum = compute_masked_checksum(range.begin, bytes, request.mask);
   });
-  co_return checksum == request.condition->checksum ? Status() : Error{ECANCELED};
+  co_return checksum == request.condition->checksum ? Status() : refuse_write(operation);
 }
 
 bool has_stored_bytes(const ShardStore& store, FileRange range) {
@@ -79,7 +85,7 @@ Task<Result<WriteData::Reply>> submit_dependent_write(MetadataOperation operatio
     CO_RETURN_IF_ERROR(co_await primary.wait_for_commit());  // File data changes only at commit.
   }
   if (request.condition && !requires_hole(request))
-    CO_RETURN_IF_ERROR(co_await check_stored_bytes(operation.shard, request));
+    CO_RETURN_IF_ERROR(co_await check_stored_bytes(operation, request));
   if (!request.mask) co_return submit_write(operation, request);
   for (Block& block : request.update.blocks) {
     const FileRange range{request.update.range.file, block.offset, block.get_end()};
@@ -109,7 +115,7 @@ Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteD
     }
   }
   if (requires_hole(request) && has_stored_bytes(shard.get_store(), range))
-    co_return Error{ECANCELED};
+    co_return refuse_write(operation);
   if (!request.mask && (!request.condition || requires_hole(request)))
     co_return submit_write(operation, request);
   shard.get_merging_files().insert(file);

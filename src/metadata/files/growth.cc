@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "metadata/files/append_tails.h"
 #include "metadata/files/inodes.h"
 #include "metadata/writers/writer_syncs.h"
 #include "metadata/writers/writers.h"
@@ -52,6 +53,8 @@ Task<Status> wait_for_writers(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
   const ReportProgress request{.file = file, .awaits_writes = true};
   CO_RETURN_IF_ERROR(co_await shard.get_holders().call_writers(request, inode.writers));
+  // The primary may be completing the append of an evicted writer.
+  if (find_tail_owner(shard, file)) co_await shard.latch_file(file);
   co_return {};
 }
 

@@ -167,6 +167,8 @@ template Task<Result<std::vector<EndDeferral::Reply>>> HolderTable::call_writers
     EndDeferral, std::vector<LeasedNode>);
 template Task<Result<std::vector<ReportProgress::Reply>>> HolderTable::call_writers(
     ReportProgress, std::vector<LeasedNode>);
+template Task<Result<std::vector<RecallAppendTurn::Reply>>> HolderTable::call_writers(
+    RecallAppendTurn, std::vector<LeasedNode>);
 template Task<Result<std::vector<UpdateMount::Reply>>> HolderTable::call_writers(
     UpdateMount, std::vector<LeasedNode>);
 template Task<Result<std::vector<IsChangeAwaited::Reply>>> HolderTable::call_writers(

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "metadata/files/append_tails.h"
 #include "metadata/files/chunks.h"
 #include "metadata/files/damaged_files.h"
 #include "metadata/files/growth.h"
@@ -244,6 +245,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   if (truncates) {
     begin_truncate(mutation, file, inode, *change.size);
     truncate_import(shard, mutation, file, inode);
+    erase_append_tail(shard, mutation, file);
   }
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);

@@ -41,6 +41,38 @@ struct ReserveAppend {
   uint64_t minimum_offset = 0;  ///< The end of the sender's unpublished writes.
   /// The range of an earlier attempt in this generation. It is the reply, unless it was cancelled.
   std::optional<AppendRange> interrupted;
+  bool keeps_turn = false;  ///< The next append of another node must first recall the turn.
+  std::optional<uint64_t> first_serial;  ///< See `AppendCall`.
+};
+
+/// Stores a copy of the tail of the append `id`, or erases it if there are no `blocks`. See
+/// metadata/files/append_tails.h.
+struct SetAppendTail {
+  MAYFLY_SHARD_REQUEST("metadata.set_append_tail", kData, kMutate);
+  using Reply = Empty;
+
+  FileId file;
+  AppendId id;
+  uint32_t head_checksum = 0;
+  BlockList blocks;
+
+  bool is_valid() const { return are_blocks_within(blocks, 0, kMaxFileSize); }
+  Space estimate_space() const {
+    return blocks.empty() ? Space() : estimate_block_space(blocks) + estimate_metadata_space();
+  }
+  uint64_t count_data_bytes() const { return count_visible_bytes(blocks); }
+};
+
+/// Waits briefly for the end of the `AppendCall` that has sent the `ReserveAppend` with `serial`.
+/// Returns whether the call keeps the turn.
+struct RecallAppendTurn {
+  static constexpr std::string_view kName = "metadata.recall_append_turn";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  FileId file;
+  LeaseId lease;  ///< See `EndDeferral`.
+  uint64_t serial = 0;
 };
 
 /// Returns once the writes and appends that the writers of `file` had begun have ended.

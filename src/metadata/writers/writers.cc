@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "metadata/files/append_tails.h"
 #include "metadata/files/chunks.h"
 #include "metadata/files/inodes.h"
 #include "metadata/files/mount_updates.h"
@@ -85,6 +86,9 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
                           std::span<const LeasedNode> kept, std::optional<SyncReport> poll = {},
                           std::span<const LeasedNode> published = {}) {
   const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
+  if (const std::optional<LeasedNode> owner = find_tail_owner(shard, file);
+      owner && is_removed(*owner))
+    CO_RETURN_IF_ERROR(co_await complete_append(shard, file));
   const bool asks_all_shards =
       std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
   CO_RETURN_IF_ERROR(

@@ -1,8 +1,7 @@
 // An append that is delayed or interrupted leaves no hole before the append of another node.
 
-#include <gtest/gtest-spi.h>
-
 #include "file_system_fixture.h"
+#include "fs/io/append_call.h"
 #include "metadata/protocol/growth_messages.h"
 #include "metadata/writers/eviction_log.h"
 
@@ -109,37 +108,143 @@ TEST(AppendTest, StoredAppendWithoutAReplyIsNotRepeated) {
   EXPECT_EQ(log.read_records(), "111122");
 }
 
-TEST(AppendTest, PartialAppendKeepsItsRangeDuringTheGracePeriod) {
-  for (const Duration pause_duration : {3s, 20s}) {
+TEST(AppendTest, PrimaryCompletesAPartialAppendBeforeTheNextOne) {
+  const auto scenario = [](Duration pause_duration) {
     SharedLog log(2);
     const auto first = log.start_partial_append();
     log.cluster.pause_and_evict(kClient);
     log.cluster.clear_filters();
     const auto second = log.append_on_observer();
     log.cluster.run_for(pause_duration);
-    const bool is_cancelled = pause_duration > kGracePeriod;
-    EXPECT_EQ(log.read_records(), is_cancelled ? "1122" : "11");
+    const std::string paused_records = log.read_records();
     log.cluster.rejoin_node(kClient);
     second.get();
-    EXPECT_EQ(first.get_code(), is_cancelled ? EIO : 0);
-    EXPECT_EQ(log.read_records(), is_cancelled ? "1122" : "111122");
-  }
+    const int code = first.get_code();
+    return std::pair(code, paused_records + "," + log.read_records());
+  };
+  const auto expected = std::pair(0, std::string("111122,111122"));
+  EXPECT_EQ(scenario(1s), expected);
+  EXPECT_EQ(scenario(kGracePeriod + 10s), expected);
+  EXPECT_EQ(run_with_bug("append_tail_not_written", [&] { return scenario(1s); }),
+            std::pair(EIO, std::string("1122,1122")));
 }
 
-TEST(AppendTest, PartialAppendResumesAtAnyTimeUnlessAnotherFollows) {
+TEST(AppendTest, PrimaryCompletesAPartialAppendForAReader) {
   SharedLog log(2);
   const auto append = log.start_partial_append();
   log.cluster.pause_and_evict(kClient);
+  log.cluster.clear_filters();
   log.cluster.run_for(20s);
-  EXPECT_EQ(log.read_records(), "11");
+  EXPECT_EQ(log.read_records(), "1111");
   log.cluster.rejoin_node(kClient);
   EXPECT_EQ(append.get(), log.offset);
   EXPECT_EQ(log.read_records(), "1111");
 }
 
+TEST(AppendTest, NewPrimaryCompletesThePartialAppendOfACrashedNode) {
+  SharedLog log(2);
+  std::ignore = log.start_partial_append();
+  log.cluster.crash_and_evict(kClient);
+  log.cluster.clear_filters();
+  log.cluster.run_for(20s);
+  log.cluster.pause_and_evict(kPrimary);
+  log.cluster.rejoin_node(kPrimary);
+  EXPECT_EQ(log.append_on_observer().get(), log.offset + 4);
+  EXPECT_EQ(log.read_records(), "111122");
+}
+
+TEST(AppendTest, PrimaryCompletesAPartialAppendThatHasTimedOut) {
+  SharedLog log(2);
+  ASSERT_EQ(log.start_partial_append().get_code(), EIO);
+  log.cluster.clear_filters();
+  log.append_on_observer().get();
+  EXPECT_EQ(log.read_records(), "111122");
+}
+
+TEST(AppendTest, TailDoesNotFollowTheBytesOfAnotherWrite) {
+  const auto scenario = [] {
+    SharedLog log(2);
+    log.cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+    std::ignore = log.start_append();
+    log.cluster.observer.write_file(log.observer_handle, log.offset, "33").get();
+    log.cluster.crash_and_evict(kClient);
+    log.append_on_observer().get();
+    return log.read_records();
+  };
+  EXPECT_EQ(scenario(), "3322");
+  EXPECT_EQ(run_with_bug("tail_follows_foreign_head", scenario), "331122");
+}
+
+TEST(AppendTest, AppendFollowsAWriteThatHasTakenItsRange) {
+  const auto scenario = [] {
+    SharedLog log;
+    log.cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+    const auto append = log.start_append();
+    log.cluster.observer.write_file(log.observer_handle, log.offset, "22").get();
+    log.cluster.release_frames();
+    append.get();
+    return log.read_records();
+  };
+  EXPECT_EQ(scenario(), "221111");
+  EXPECT_EQ(run_with_bug("append_overwrites_write", scenario), "1111");
+}
+
+/// The client has made the first append of `call`.
+struct SplitCall : SharedLog {
+  SplitCall() {
+    call->request_end = [this] { ++end_request_count; };
+    cluster.client.get_file_system().set_append_call(client_handle, call);
+    start_append().get();
+  }
+
+  const std::shared_ptr<AppendCall> call = std::make_shared<AppendCall>();
+  int end_request_count = 0;
+};
+
+TEST(AppendTest, AppendsOfOneCallAreAdjacent) {
+  const auto scenario = [] {
+    SplitCall log;
+    const auto other = log.append_on_observer();
+    log.cluster.run_for(3s);
+    log.start_append().get();
+    log.call->mark_ended();
+    other.get();
+    return std::pair(log.end_request_count, log.read_records());
+  };
+  EXPECT_EQ(scenario(), std::pair(1, std::string("1111111122")));
+  EXPECT_EQ(run_with_bug("append_turn_ignored", scenario).second, "1111221111");
+}
+
+TEST(AppendTest, TurnEndsWithTheLastAppendOfItsCallOrWithItsNode) {
+  for (const bool is_crash : {false, true}) {
+    SplitCall log;
+    log.call->may_continue = false;
+    if (is_crash) {
+      log.cluster.crash_and_evict(kClient);
+    } else {
+      log.start_append().get();
+    }
+    log.append_on_observer().get();
+    EXPECT_EQ(log.read_records(), is_crash ? "111122" : "1111111122");
+    EXPECT_EQ(log.end_request_count, 0);
+  }
+}
+
+TEST(AppendTest, TruncateDoesNotWaitForTheTurn) {
+  SplitCall log;
+  const auto other = log.append_on_observer();
+  log.cluster.run_briefly();
+  log.cluster.get_client(kSpare).set_attributes(log.file.id, {.size = log.offset}).get();
+  log.call->mark_ended();
+  other.get();
+  EXPECT_EQ(log.read_records(), "22");
+}
+
 TEST(AppendTest, PausedAppendDoesNotFillTheHoleOfAnotherNodesWrite) {
   const auto scenario = [](uint64_t head_length) {
     SharedLog log(head_length);
+    // Its next write then needs no request to the primary, which would complete the append first.
+    log.cluster.observer.write_file(log.observer_handle, log.offset - 1, "-").get();
     const auto append = log.start_partial_append();
     log.cluster.pause_and_evict(kClient);
     log.cluster.clear_filters();
@@ -191,17 +296,6 @@ TEST(AppendTest, LastNodeReadsNoZerosForTheAppendOfItsPausedPeer) {
   EXPECT_EQ(cluster.observer.read_file(handle).get(), "data");
   cluster.rejoin_node(kSpare);
   EXPECT_EQ(first.get(), 4);
-}
-
-TEST(ExpectedFailureTest, AppendAcrossChunksStaysWholeAfterALongPause) {
-  SharedLog log(2);
-  const auto first = log.start_partial_append();
-  log.cluster.pause_and_evict(kClient);
-  log.cluster.clear_filters();
-  log.append_on_observer().get();
-  log.cluster.rejoin_node(kClient);
-  const int code = first.get_code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, 0), fmt::format("Which is: {}", EIO));
 }
 
 }  // namespace
