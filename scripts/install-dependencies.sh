@@ -79,6 +79,7 @@ test_packages=(
   slurm-client
   slurmctld
   slurmd
+  strace
   xz-utils
 )
 

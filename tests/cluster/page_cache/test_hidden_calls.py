@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 from pathlib import Path
@@ -113,7 +114,6 @@ def test_read_gives_no_eintr(directories, paths, command_prefix):
         assert client.call(read_after_replacing_a_mapped_page) == (5, b"Data!")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request lacks the call's flags")
 def test_hidden_rwf_append_follows_an_unclosed_append(paths, write_unclosed):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
         write_unclosed(paths[1], b"first,", "ab")
@@ -122,18 +122,38 @@ def test_hidden_rwf_append_follows_an_unclosed_append(paths, write_unclosed):
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request lacks the call's flags")
-def test_hidden_rwf_noappend_overwrites(paths):
+def test_hidden_rwf_noappend_is_refused(paths):
     paths[0].write_bytes(b"old")
     with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
-        os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
-    assert paths[1].read_bytes() == b"new"
+        with pytest.raises((NotImplementedError, OSError), match="not supported|unavailable"):
+            os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
+        os.write(writer, b"!")
+    assert paths[1].read_bytes() == b"old!"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no request marks a call's end")
-def test_hidden_appends_of_many_buffers_are_whole(paths):
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR], ids=["write", "read_write"])
+def test_hidden_write_fails_only_over_unseen_bytes_at_the_kernels_size(paths, flags,
+                                                                       write_unclosed):
+    def write_once(data, offset):
+        return call_libc("pwrite", writer, data, len(data), ctypes.c_long(offset))
+
+    paths[1].write_bytes(b"closed,")
+    with open_descriptor(paths[0], flags) as writer:
+        assert (write_once(b"C", 0), write_once(b"own,", 7)) == (1, 4)
+        write_unclosed(paths[1], b"first,second", "ab")
+        assert write_once(b"F", 11) == -errno.EINTR
+        assert paths[2].read_bytes() == b"Closed,own,first,second"
+        os.pwrite(writer, b"F", 11)
+        write_unclosed(paths[1], b",third", "ab")
+        assert write_once(b"T", 24) == 1
+    assert paths[2].read_bytes() == b"Closed,own,First,second,Third"
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY | os.O_APPEND, os.O_RDWR], ids=["open", "fcntl"])
+def test_hidden_appends_of_many_buffers_are_whole(paths, flags):
     def append_records(rank):
-        with open_descriptor(paths[rank], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        with open_descriptor(paths[rank], flags | os.O_CREAT) as writer:
+            fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
             for _ in range(50):
                 os.writev(writer, [b"%d" % rank] * 299 + [b"\n"])
 
@@ -218,11 +238,23 @@ def test_hidden_open_of_a_path_that_is_being_replaced_succeeds(paths):
     assert errors == []
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="The lookups of all threads outside the PID namespace have the id 0")
-def test_one_of_concurrent_hidden_renames_succeeds(directories):
-    create_tasks(directories[0], "/", Path.touch)
-    assert claim_tasks(directories, "/") == list(range(TASK_COUNT))
+@pytest.mark.parametrize("separator, create_task",
+                         [("/", Path.touch), ("-", os.mkfifo), ("-", Path.mkdir)])
+def test_one_of_concurrent_hidden_renames_succeeds(directories, separator, create_task):
+    create_tasks(directories[0], separator, create_task)
+    assert claim_tasks(directories, separator) == list(range(TASK_COUNT))
+
+
+@pytest.mark.parametrize("new_name", ["new", "directory/new"])
+@pytest.mark.parametrize("renaming_rank", [0, 1])
+def test_hidden_open_follows_a_rename(directories, new_name, renaming_rank):
+    (directories[0] / "directory").mkdir()
+    for flags in (os.O_RDONLY, os.O_PATH, os.O_WRONLY | os.O_CREAT):
+        (directories[0] / "old").write_bytes(b"data")
+        assert (directories[0] / "old").exists()
+        (directories[renaming_rank] / "old").rename(directories[renaming_rank] / new_name)
+        with open_descriptor(directories[0] / new_name, flags) as descriptor:
+            assert os.fstat(descriptor).st_size == 4
 
 
 @pytest.mark.xfail(strict=False, raises=OSError,

@@ -40,6 +40,54 @@ def test_rwf_append_follows_another_nodes_append_after_a_write(paths, write_uncl
     assert paths[2].read_bytes() == b"header,first,second"
 
 
+def test_rwf_append_follows_an_unclosed_append_after_an_asynchronous_write(paths, write_unclosed):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        transfer_asynchronously(writer, bytearray(b"header,"), is_write=True)
+        write_unclosed(paths[1], b"first,", "ab")
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"header,first,second"
+
+
+@pytest.mark.parametrize("size", [2, 20], ids=["shortened", "extended"])
+def test_rwf_append_follows_another_nodes_truncate_and_close(paths, size):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"header,")
+        with open_descriptor(paths[1], os.O_WRONLY) as remote:
+            os.ftruncate(remote, size)
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"header,".ljust(size, b"\0")[:size] + b"second"
+
+
+def test_rwf_append_follows_another_nodes_truncate(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"header,")
+        os.truncate(paths[1], 0)
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"second"
+
+
+def test_concurrent_appends_with_and_without_the_flag_are_all_kept(paths):
+    def append_records(rank):
+        with open_descriptor(paths[rank], os.O_WRONLY | (os.O_APPEND if rank else 0)) as writer:
+            os.pwritev(writer, [b"%d\n" % rank], 0, os.RWF_APPEND)
+
+    def append_repeatedly(rank):
+        for _ in range(100):
+            append_records(rank)
+
+    paths[0].touch()
+    run_in_parallel(append_repeatedly, range(3))
+    assert sorted(paths[2].read_bytes().split()) == [b"0"] * 100 + [b"1"] * 100 + [b"2"] * 100
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR], ids=["write", "read_write"])
+def test_pwrite_at_the_kernels_size_overwrites_another_nodes_bytes(paths, flags, write_unclosed):
+    with open_descriptor(paths[0], flags | os.O_CREAT) as writer:
+        write_unclosed(paths[1], b"first,second", "ab")
+        assert ctypes.CDLL(None).pwrite(writer, b"FIRST", 5, ctypes.c_long(0)) == 5
+    assert paths[2].read_bytes() == b"FIRST,second"
+
+
 @needs_rwf_noappend
 def test_rwf_noappend_overwrites(paths):
     paths[0].write_bytes(b"old")

@@ -25,13 +25,13 @@ def has_succeeded(function, *arguments):
     return False
 
 
-@expect_failure("an asynchronous write ends the inspections of its descriptor")
-def test_rwf_append_follows_an_unclosed_append_after_an_asynchronous_write(paths, write_unclosed):
+@expect_failure("the request equals that of a pwrite into the hole")
+def test_rwf_append_follows_an_unclosed_write_after_a_hole(paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
-        transfer_asynchronously(writer, bytearray(b"header,"), is_write=True)
-        write_unclosed(paths[1], b"first,", "ab")
-        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
-    assert paths[2].read_bytes() == b"header,first,second"
+        with open_descriptor(paths[1], os.O_WRONLY) as remote:
+            os.pwrite(remote, b"first,", 9)
+            os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == bytes(9) + b"first,second"
 
 
 @expect_failure("a writeback does not tell which bytes were stored")

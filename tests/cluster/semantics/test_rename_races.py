@@ -56,7 +56,8 @@ def test_exclusive_rename_below_a_directory_with_the_new_name(directories, monke
     assert os.listdir("new") == ["new"]
 
 
-def test_one_of_concurrent_io_uring_renames_succeeds(directories):
+@pytest.mark.parametrize("create_task", [Path.touch, os.mkfifo])
+def test_one_of_concurrent_io_uring_renames_succeeds(directories, create_task):
     def rename_with_io_uring(*paths):
         rename_opcode, buffers = 35, [ctypes.create_string_buffer(path.encode()) for path in paths]
         source, target = map(ctypes.addressof, buffers)
@@ -64,7 +65,7 @@ def test_one_of_concurrent_io_uring_renames_succeeds(directories):
                                             AT_FDCWD % 2**32):
             raise OSError(-result, "IORING_OP_RENAMEAT")
 
-    create_tasks(directories[0], "-", Path.touch)
+    create_tasks(directories[0], "-", create_task)
     assert claim_tasks(directories, "-", rename_with_io_uring) == list(range(TASK_COUNT))
 
 
@@ -162,7 +163,6 @@ def test_new_name_is_usable_after_a_lookup_of_the_old_one(directories, monkeypat
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a hidden call may be a rename")
 def test_hidden_path_open_follows_a_failed_call_on_the_old_name(store, monkeypatch):
     # Like Yama, this hides the calls of the test but not their thread ids.
     store.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
@@ -176,3 +176,19 @@ def test_hidden_path_open_follows_a_failed_call_on_the_old_name(store, monkeypat
         (remote / "old").rename(remote / "new")
         with open_descriptor("new", os.O_PATH) as descriptor:
             assert os.fstat(descriptor).st_nlink == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel does not repeat that lookup")
+def test_hidden_creation_of_the_new_name_of_a_file_gives_eexist(store, monkeypatch):
+    store.command_prefix = ["setpriv", "--bounding-set", "-sys_ptrace"]
+    store.start(2)
+    local, remote = store.mounts
+    (remote / "old").touch()
+    with monkeypatch.context() as patch:
+        patch.chdir(local)
+        with pytest.raises(FileExistsError):
+            os.mkdir("old")
+        (remote / "old").rename(remote / "new")
+        with pytest.raises(FileExistsError):
+            os.mkdir("new")

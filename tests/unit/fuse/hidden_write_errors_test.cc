@@ -9,11 +9,12 @@ constexpr pid_t kWriter = 10;
 constexpr pid_t kOtherThread = 11;
 
 /// Returns a request of 100 bytes that has reached the store.
-WriteAttempt make_attempt(uint64_t offset, bool is_append, std::optional<WriteCall> call = {}) {
+WriteAttempt make_attempt(uint64_t offset, bool is_append,
+                          std::optional<uint64_t> call_length = {}) {
   return {.thread = kWriter,
           .offset = offset,
           .length = 100,
-          .call = call,
+          .call_length = call_length,
           .is_append = is_append,
           .may_have_stored = true};
 }
@@ -24,13 +25,13 @@ HiddenWriteErrors make_hidden_error(bool is_append) {
   return errors;
 }
 
-TEST(HiddenWriteErrorsTest, EqualCallsAreSeparatedByTheirLength) {
+TEST(HiddenWriteErrorsTest, FirstRequestOfACallContinuesNone) {
   HiddenWriteErrors errors;
-  for (uint64_t index = 0; index < 9; ++index) {
-    const WriteAttempt attempt = make_attempt(100 * index, true, WriteCall{.length = 300});
-    EXPECT_EQ(errors.may_continue_call(attempt), index % 3 != 0);
-    errors.record_success(attempt, attempt.length);
-  }
+  errors.record_success(make_attempt(0, true), 100);
+  WriteAttempt attempt = make_attempt(100, true, 300);
+  EXPECT_TRUE(errors.may_continue_call(attempt));
+  attempt.starts_call = true;
+  EXPECT_FALSE(errors.may_continue_call(attempt));
 }
 
 TEST(HiddenWriteErrorsTest, UnknownCallMayContinueOnlyAfterAFullAdjacentRequest) {
@@ -55,10 +56,10 @@ TEST(HiddenWriteErrorsTest, OtherThreadsDoNotTakeTheErrorOfAnAppend) {
 TEST(HiddenWriteErrorsTest, RestOfAnAtomicAppendFails) {
   const auto get_next_error = [](uint64_t call_length, uint64_t stored_length) {
     HiddenWriteErrors errors;
-    const WriteCall call{.length = call_length};
-    errors.record_success(make_attempt(0, true, call), stored_length);
+    errors.record_success(make_attempt(0, true, call_length), stored_length);
     if (stored_length == 100) {
-      WriteAttempt refused = make_attempt(100, true, call);
+      WriteAttempt refused = make_attempt(100, true, call_length);
+      refused.starts_call = call_length == 100;
       refused.may_have_stored = false;
       errors.record_failure(refused, Error{ENOSPC}, errors.may_continue_call(refused));
     }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "frontend/fuse/mount/kernel_version.h"
 #include "frontend/fuse/mount/message.h"
 
 namespace mayfly {
@@ -34,7 +35,9 @@ Status Notifier::start_threads() {
 }
 
 Task<Status> Notifier::invalidate_pages(FileRange range, uint64_t minimum_size) {
-  return run_notification([device = device_, range, minimum_size] {
+  std::optional<KernelSizes::Change> change;
+  if (minimum_size > 0) change.emplace(sizes_, range.file).announce_minimum(minimum_size);
+  const Status status = co_await run_notification([device = device_, range, minimum_size] {
     // The old last page ends in zeros, which a reader would see if the size were raised first.
     const int code = invalidate_range(device, range);
     // FUSE has no notification for a size. But the kernel extends a file before it copies the data
@@ -42,6 +45,23 @@ Task<Status> Notifier::invalidate_pages(FileRange range, uint64_t minimum_size) 
     if (minimum_size > 0) store_bytes(device, range.file, minimum_size - 1, {nullptr, 1});
     return code;
   });
+  if (change) change->confirm_minimum(minimum_size);
+  co_return status;
+}
+
+Task<> Notifier::wait_for_directory_lock(uint64_t node, std::string name) {
+  // The notification takes the lock, in recent kernels only if the name is cached. It must not drop
+  // that entry, which may be of a new file. Before FUSE_EXPIRE_ONLY it therefore names none.
+  constexpr uint32_t kExpireOnlyFlag = 1;
+  const bool has_flag = is_kernel_at_least("6.2");
+  if (!has_flag) name = "/";
+  PrivateThreads::Operation notify = [device = device_, node, name, has_flag]() mutable {
+    const fuse_notify_inval_entry_out entry = {node, static_cast<uint32_t>(name.size()),
+                                               has_flag ? kExpireOnlyFlag : 0};
+    return send_message(device, {.error = FUSE_NOTIFY_INVAL_ENTRY}, view_bytes(entry),
+                        {name.data(), name.size() + 1});
+  };
+  co_await threads_.run_operation(std::move(notify));
 }
 
 Task<Result<Page>> Notifier::retrieve_page(FileId file, uint64_t offset) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/condition.h"
+#include "frontend/fuse/mount/kernel_sizes.h"
 #include "frontend/fuse/mount/private_threads.h"
 #include "frontend/fuse/page_cache/kernel_cache.h"
 
@@ -23,6 +24,13 @@ class Notifier final : public KernelPages {
   Task<Result<Page>> retrieve_page(FileId file, uint64_t offset) override;
   void invalidate_attributes(FileId file) const override;
 
+  /// Returns once each call that has looked up `name` under the lock of the directory `node` has
+  /// released that lock.
+  Task<> wait_for_directory_lock(uint64_t node, std::string name);
+
+  /// Has the changes of this object and of `PrivateFiles`.
+  KernelSizes& get_sizes() { return sizes_; }
+
   /// Sends a reply that may wait for a page lock. `code` is an errno value, or 0 with `bytes`.
   Task<> send_blocking_reply(uint64_t request_id, int code, std::vector<std::byte> bytes);
 
@@ -40,6 +48,7 @@ class Notifier final : public KernelPages {
   ThreadedExecutor& executor_;
   const int device_;
   PrivateThreads threads_;
+  KernelSizes sizes_;
   absl::flat_hash_map<uint64_t, Retrieval*> retrievals_;  ///< By the id in the notification.
   uint64_t last_retrieval_id_ = 0;
 };

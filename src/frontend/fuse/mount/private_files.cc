@@ -250,15 +250,22 @@ Task<Result<KernelAttributes>> PrivateFiles::load_attributes(FileId file,
   const Credit slot =
       co_await (is_for_pending_read ? pending_read_slots_ : page_lock_slots_).acquire(1);
   const auto attributes = std::make_shared<KernelAttributes>();
-  const int code =
-      co_await threads_.run_operation([directory = directory_.load(), file,
-                                       loads = attribute_loads_, fetch_attributes, attributes] {
-        return loads->run_operation(fetch_attributes, [&] {
+  KernelSizes::Change change(notifier_.get_sizes(), file);
+  const auto fetch_and_announce = [&]() -> Task<Result<Attributes>> {
+    Result<Attributes> fetched = co_await fetch_attributes();
+    if (fetched) change.announce_size(fetched->size);
+    co_return fetched;
+  };
+  const int code = co_await threads_.run_operation(
+      [directory = directory_.load(), file, loads = attribute_loads_,
+       fetch = std::cref(fetch_and_announce), attributes] {
+        return loads->run_operation(fetch, [&] {
           return query_attributes(directory, std::to_string(file.value).c_str(), AT_STATX_DONT_SYNC,
                                   *attributes);
         });
       });
   if (code != 0) co_return Error{code};
+  change.confirm_size(attributes->size);
   co_return *attributes;
 }
 

@@ -22,7 +22,7 @@ namespace mayfly {
 /// Destroy it after the executor has stopped.
 class PrivateFiles final : public KernelDescriptors {
  public:
-  PrivateFiles(ThreadedExecutor& executor, int device, const Notifier& notifier)
+  PrivateFiles(ThreadedExecutor& executor, int device, Notifier& notifier)
       : executor_(executor), device_(device), notifier_(notifier), threads_(executor) {}
 
   /// Opens the private directory. The mount at `mount_directory` must be serving requests.
@@ -69,7 +69,7 @@ class PrivateFiles final : public KernelDescriptors {
 
   ThreadedExecutor& executor_;
   const int device_;
-  const Notifier& notifier_;
+  Notifier& notifier_;
   PrivateThreads threads_;
   /// In the descriptor table of `threads_`, as are `idle_descriptors_`. Until it is open,
   /// operations fail with ENOTCONN. They cannot wait: their caller may hold a lock that its lookup

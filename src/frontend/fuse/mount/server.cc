@@ -88,10 +88,12 @@ class SessionServer final : public FuseServer {
                     return inspector_.try_query([thread] { return find_rename_call(thread); });
                   }),
         names_(executor, file_system, resolver_, page_cache_, client_memory),
-        files_(file_system, resolver_, page_cache_, &inspector_),
+        write_calls_(file_system, page_cache_, private_files_, notifier_.get_sizes(), inspector_),
+        files_(file_system, resolver_, page_cache_, &inspector_, &write_calls_),
         reopened_files_(executor, device, files_),
         direct_reads_(executor, file_system, files_, page_cache_, notifier_, inspector_),
-        write_guard_(file_system, files_, names_, page_cache_, private_files_, inspector_),
+        write_guard_(file_system, files_, write_calls_, names_, page_cache_, private_files_,
+                     inspector_),
         nodes_(budget.front_end_bytes / kNodeMemoryDivisor),
         dispatcher_{
             executor,
@@ -104,6 +106,11 @@ class SessionServer final : public FuseServer {
   Status start_session(FileDescriptor device, const std::filesystem::path& directory) {
     RETURN_IF_ERROR(notifier_.start_threads());
     RETURN_IF_ERROR(inspector_.start_threads());
+    resolver_.get_moved_files().set_kernel_entries(
+        {std::bind_front(&SessionServer::wait_for_directory_lock, this),
+         [this](const EntryName& entry) {
+           return nodes_.may_have_entry(entry.directory, entry.name);
+         }});
     const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
     page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));
     const fuse_custom_io io = {.writev = write_reply,
@@ -133,6 +140,11 @@ class SessionServer final : public FuseServer {
   KernelFiles& get_kernel_files() override { return files_; }
 
  private:
+  Task<> wait_for_directory_lock(EntryName entry) {
+    for (const uint64_t node : nodes_.list_nodes(entry.directory))
+      co_await notifier_.wait_for_directory_lock(node, entry.name);
+  }
+
   Task<bool> may_hold_inode_lock(pid_t thread) {
     const auto query = [thread] { return is_call_without_inode_lock(thread); };
     co_return !co_await inspector_.try_query(query);
@@ -165,6 +177,7 @@ class SessionServer final : public FuseServer {
   CallerInspector inspector_;
   PathResolver resolver_;
   NamespaceOperations names_;
+  WriteCalls write_calls_;
   FileOperations files_;
   ReopenedFiles reopened_files_;
   DirectReads direct_reads_;

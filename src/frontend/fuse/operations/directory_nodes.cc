@@ -30,6 +30,31 @@ FileId DirectoryNodes::get_file_id(uint64_t node) const {
   return found == nodes_.end() ? FileId{node} : found->second.file;
 }
 
+std::vector<uint64_t> DirectoryNodes::list_nodes(FileId directory) const {
+  std::vector<uint64_t> nodes = {directory.value};
+  const std::lock_guard lock(mutex_);
+  if (alias_count_ == 0) return nodes;
+  for (const auto& [id, node] : nodes_) {
+    if (is_alias(id) && node.file == directory) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+bool DirectoryNodes::may_have_entry(FileId directory, std::string_view name) const {
+  const std::lock_guard lock(mutex_);
+  return entry_filter_[get_filter_index({directory.value, name})];
+}
+
+/// All nodes of a directory share their indexes.
+size_t DirectoryNodes::get_filter_index(KernelEntry entry) const {
+  if (const auto alias =
+          is_alias(entry.parent_node) ? nodes_.find(entry.parent_node) : nodes_.end();
+      alias != nodes_.end()) {
+    entry.parent_node = alias->second.file.value;
+  }
+  return absl::HashOf(entry) % entry_filter_.size();
+}
+
 bool DirectoryNodes::is_placeholder(FileId file) { return is_alias(file.value); }
 
 FileId DirectoryNodes::get_parent_id(uint64_t node) const {
@@ -44,6 +69,7 @@ FileId DirectoryNodes::get_parent_id(uint64_t node) const {
 uint64_t DirectoryNodes::add_reference(KernelEntry entry, const Attributes& file,
                                        bool needs_alias) {
   const std::lock_guard lock(mutex_);
+  entry_filter_[get_filter_index(entry)] = true;
   if (file.type != FileType::kDirectory) {
     nodes_by_entry_.erase(entry);
     return needs_alias ? kFirstAlias + alias_serial_++ : file.id.value;
@@ -91,6 +117,7 @@ void DirectoryNodes::mark_dead(KernelEntry entry) {
 
 void DirectoryNodes::move_entry(KernelEntry source, KernelEntry target) {
   const std::lock_guard lock(mutex_);
+  entry_filter_[get_filter_index(target)] = true;
   const auto moved = nodes_by_entry_.extract(source);
   mark_dead(target);
   if (moved) link_node(moved.mapped(), target);

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -43,6 +44,12 @@ class DirectoryNodes {
 
   FileId get_file_id(uint64_t node) const;
 
+  /// Returns the nodes that the kernel may have for `directory`.
+  std::vector<uint64_t> list_nodes(FileId directory) const;
+
+  /// Returns false only if the kernel has never had a file as `name` in `directory`.
+  bool may_have_entry(FileId directory, std::string_view name) const;
+
   /// Returns whether `file`, a result of `get_file_id`, stands for a placeholder.
   static bool is_placeholder(FileId file);
 
@@ -70,6 +77,7 @@ class DirectoryNodes {
   };
 
   uint64_t select_node(KernelEntry entry, FileId directory, bool needs_alias);
+  size_t get_filter_index(KernelEntry entry) const;
   void mark_dead(KernelEntry entry);
   void link_node(uint64_t node, KernelEntry entry);
   void unlink_node(uint64_t node);
@@ -78,6 +86,8 @@ class DirectoryNodes {
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Node> nodes_;
   absl::flat_hash_map<KernelEntry, uint64_t> nodes_by_entry_;
+  /// By hash. A collision can cost a hidden call a placeholder.
+  std::vector<bool> entry_filter_ = std::vector<bool>(size_t{1} << 20);
   size_t alias_count_ = 0;
   uint64_t alias_serial_ = 0;
 };

@@ -118,10 +118,10 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, WriteAttemp
     co_return size;
   }
   const auto mode = append_modes_.find({info.fh, thread});
-  const bool is_append = mode == append_modes_.end() ? (info.flags & O_APPEND) != 0
-                                                     : mode->second == AppendMode::kAppend;
-  const Result<StoredRange> stored =
-      co_await store_request({file, thread, offset, payload.bytes, is_append}, info.flags, attempt);
+  const Result<WriteCalls::StoredRange> stored = co_await write_calls_->store_request(
+      {file, offset, payload.bytes, info.flags,
+       mode == append_modes_.end() ? AppendMode::kDefault : mode->second},
+      attempt, /*allows_direct_short_count=*/uses_direct_reads_);
   payload = {};
   const size_t count = stored ? std::min(size, stored->length) : 0;
   if (!stored || count < size) co_await page_cache_.abort_write(file, range);
@@ -134,55 +134,6 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, WriteAttemp
   CO_RETURN_IF_ERROR(co_await sync_handle(info));
   if (file.is_direct) CO_RETURN_IF_ERROR(co_await page_cache_.propagate_writes(file.id));
   co_return count;
-}
-
-auto FileOperations::store_request(WriteCalls::Request request, int flags, WriteAttempt& attempt)
-    -> Task<Result<StoredRange>> {
-  using enum PageCache::Zeroing;
-  const KernelFile file = request.file;
-  const PageCache::Zeroing zeroing = page_cache_.find_zeroing(file, request.offset, request.bytes);
-  request.may_be_zeroed = zeroing != kNone;
-  // The base of a page has the bytes that the kernel has sent.
-  std::vector<std::byte> received;
-  if (request.may_be_zeroed) received.assign(request.bytes.begin(), request.bytes.end());
-  CO_ASSIGN_OR_RETURN(const WriteCalls::Plan plan, co_await write_calls_.plan_write(request));
-  attempt.call = plan.call;
-  attempt.is_append = plan.is_append;
-  attempt.may_have_stored = plan.stored && plan.stored->length > 0;
-  const auto store_bytes = [&]() -> Task<Result<StoredRange>> {
-    if (plan.stored && plan.stored->length == 0) co_return Error{ENOSPC};
-    CO_RETURN_IF_ERROR(attempt.refusal);
-    if (zeroing == kLikely && !plan.is_verified) co_return Error{EINTR};
-    CO_ASSIGN_OR_RETURN(
-        const MappedPages::Transfer transfer,
-        co_await page_cache_.begin_write(
-            file, request.offset, request.may_be_zeroed ? std::span(received) : request.bytes,
-            request.may_be_zeroed));
-    attempt.may_have_stored = true;
-    if (plan.stored) co_return *plan.stored;
-    if (!plan.call_bytes.empty())
-      co_return co_await append_bytes(file.handle, plan.call_bytes, flags, attempt);
-    if (plan.is_append) co_return co_await append_bytes(file.handle, request.bytes, flags, attempt);
-    CO_RETURN_IF_ERROR(
-        co_await file_system_.write_file(file.handle, request.offset, request.bytes));
-    co_return StoredRange{request.offset, request.bytes.size()};
-  };
-  const Result<StoredRange> stored = co_await store_bytes();
-  write_calls_.finish_write(request, stored ? std::optional(*stored) : std::nullopt);
-  co_return stored;
-}
-
-/// Returns the prefix of `bytes` that a full store has accepted, unless it is empty.
-auto FileOperations::append_bytes(FileHandle handle, std::span<const std::byte> bytes, int flags,
-                                  WriteAttempt& attempt) -> Task<Result<StoredRange>> {
-  std::optional<ByteRange> prefix;
-  const Result<uint64_t> offset = co_await file_system_.append_file(handle, bytes, &prefix);
-  if (offset) co_return StoredRange{*offset, bytes.size()};
-  attempt.may_have_stored = !prefix || prefix->get_length() > 0;
-  // `fuse_direct_IO` would turn a short count into EIO.
-  const bool allows_short_count = (flags & O_DIRECT) == 0 || (attempt.call && uses_direct_reads_);
-  if (!prefix || !attempt.may_have_stored || !allows_short_count) co_return offset.get_error();
-  co_return StoredRange{prefix->begin, prefix->get_length()};
 }
 
 Task<Status> FileOperations::allocate_range(fuse_file_info info, pid_t thread, int mode,
@@ -273,7 +224,7 @@ Task<Status> FileOperations::release_file(fuse_file_info info) {
     (co_await CurrentExecutor())
         .spawn(discard_status(file_system_.update_mounts(file.id, MountAction::kApplyChanges)));
   }
-  write_calls_.remove_handle(file.handle);
+  if (write_calls_ != nullptr) write_calls_->remove_handle(file);
   append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
                       append_modes_.lower_bound({info.fh + 1, 0}));
   const ThreadState holder_state = writers_.remove_handle(file.id, file.handle);
@@ -342,6 +293,7 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
       file.is_writable ? opened.attributes.has_several_writers : opened.attributes.has_writer;
   if (added && may_have_remote_writer && does_munmap_queue_writebacks())
     added = co_await collect_unmapped_stores(file, flags);
+  if (write_calls_ != nullptr) write_calls_->add_handle(file, opened.attributes.size, is_empty);
   if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);
   if (has_emptied_file) writers_.record_emptying(file.handle);
   if (added) co_return OpenReply{file.handle.value, file.is_direct, (flags & O_TRUNC) != 0};

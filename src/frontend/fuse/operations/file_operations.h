@@ -26,12 +26,12 @@ namespace mayfly {
 class FileOperations final : public KernelFiles {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache,
-                 CallerInspector* inspector = nullptr)
+                 CallerInspector* inspector = nullptr, WriteCalls* write_calls = nullptr)
       : file_system_(file_system),
         resolver_(resolver),
         page_cache_(page_cache),
         locks_(file_system, page_cache),
-        write_calls_(inspector),
+        write_calls_(write_calls),
         writers_(inspector) {}
 
   /// Makes all files bypass the page cache, apart from their mappings. Thread-safe.
@@ -92,12 +92,6 @@ class FileOperations final : public KernelFiles {
 
  private:
   Task<Result<Attributes>> revalidate_for_reading(KernelFile file, bool may_have_inode_lock);
-  using StoredRange = WriteCalls::StoredRange;
-
-  Task<Result<StoredRange>> store_request(WriteCalls::Request request, int flags,
-                                          WriteAttempt& attempt);
-  Task<Result<StoredRange>> append_bytes(FileHandle handle, std::span<const std::byte> bytes,
-                                         int flags, WriteAttempt& attempt);
 
   /// As `sync_file`, but waits for no page lock.
   Task<Status> sync_handle(fuse_file_info info);
@@ -110,7 +104,7 @@ class FileOperations final : public KernelFiles {
   PathResolver& resolver_;
   PageCache& page_cache_;
   FileLocks locks_;
-  WriteCalls write_calls_;
+  WriteCalls* const write_calls_;  ///< WRITE requests need it.
   WriterProcesses writers_;
   absl::btree_map<std::pair<uint64_t, pid_t>, AppendMode> append_modes_;  ///< By handle and thread.
   std::atomic<bool> uses_direct_reads_ = false;

@@ -7,14 +7,9 @@
 namespace mayfly {
 namespace {
 
-/// Returns the length of the call of `attempt`, or 0 if it is unknown.
-uint64_t get_call_length(const WriteAttempt& attempt) {
-  return attempt.call ? attempt.call->length : 0;
-}
-
 /// Returns whether the caller of `attempt` may rely on its append being atomic.
 bool may_be_atomic_append(const WriteAttempt& attempt) {
-  return attempt.is_append && get_call_length(attempt) <= kMaxIoSize;
+  return attempt.is_append && attempt.call_length.value_or(0) <= kMaxIoSize;
 }
 
 }  // namespace
@@ -33,18 +28,13 @@ Status HiddenWriteErrors::take_append_error(pid_t thread) {
 
 bool HiddenWriteErrors::may_continue_call(const WriteAttempt& attempt) const {
   return last_request_ && last_request_->thread == attempt.thread &&
-         last_request_->end == attempt.offset &&
-         (!attempt.call || !last_request_->call || attempt.call == last_request_->call);
+         last_request_->end == attempt.offset && !attempt.starts_call;
 }
 
 void HiddenWriteErrors::record_success(const WriteAttempt& attempt, uint64_t stored_length) {
   const uint64_t end = attempt.offset + stored_length;
-  const uint64_t call_count =
-      (may_continue_call(attempt) ? last_request_->call_count : 0) + stored_length;
-  last_request_ = {attempt.thread, end, attempt.call, call_count};
-  if (stored_length < attempt.length || (attempt.call && call_count == attempt.call->length)) {
-    last_request_.reset();
-  }
+  last_request_ = {attempt.thread, end};
+  if (stored_length < attempt.length) last_request_.reset();
   if (stored_length < attempt.length && may_be_atomic_append(attempt)) {
     record_failure(attempt, Error{ENOSPC}, /*may_be_hidden=*/true);
   }
@@ -60,8 +50,7 @@ void HiddenWriteErrors::record_success(const WriteAttempt& attempt, uint64_t sto
 void HiddenWriteErrors::record_failure(const WriteAttempt& attempt, const Error& error,
                                        bool may_be_hidden) {
   last_request_.reset();
-  const bool splits_append =
-      may_be_hidden && may_be_atomic_append(attempt) && get_call_length(attempt) > 0;
+  const bool splits_append = may_be_hidden && may_be_atomic_append(attempt) && attempt.call_length;
   if (!attempt.may_have_stored && !splits_append) return;
   if (!may_be_hidden) {
     // The thread now gets an error for its writes.

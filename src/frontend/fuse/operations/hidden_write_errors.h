@@ -17,8 +17,7 @@ class HiddenWriteErrors {
   /// Returns the error of a failed append, once to its `thread` and to the first other caller.
   Status take_append_error(pid_t thread);
 
-  /// Returns whether `attempt` may follow another request of its call. It can be true for a first
-  /// request only if `attempt.call` is empty.
+  /// Returns whether `attempt` may follow another request of its call.
   bool may_continue_call(const WriteAttempt& attempt) const;
 
   void record_success(const WriteAttempt& attempt, uint64_t stored_length);
@@ -35,8 +34,6 @@ class HiddenWriteErrors {
   struct LastRequest {
     pid_t thread = 0;
     uint64_t end = 0;
-    std::optional<WriteCall> call;
-    uint64_t call_count = 0;  ///< The bytes that the call has written.
   };
 
   struct Failure {
@@ -50,7 +47,7 @@ class HiddenWriteErrors {
 
   Status get_first_error() const;
 
-  std::optional<LastRequest> last_request_;  ///< Empty if it has ended its call.
+  std::optional<LastRequest> last_request_;  ///< Empty if it was short or has failed.
   std::vector<Failure> failures_;
 };
 

@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/condition.h"
 #include "frontend/fuse/inspection/caller.h"
 #include "frontend/fuse/inspection/system_call.h"
 #include "fs/api/file_system.h"
@@ -15,16 +16,23 @@ namespace mayfly {
 
 /// Detects that another node has moved a file between the kernel's lookups of the two names of a
 /// `rename`. The kernel would take the names for hard links, and report success without a request.
-/// Threads outside the daemon's PID namespace cannot be told apart, and are not covered. Methods
-/// run on the executor.
+///
+/// If /proc hides the call, the kernel must repeat it, or the server must first get the lock of the
+/// old name's directory, which a `rename` holds until its end. Methods run on the executor.
 class MovedFiles {
  public:
   /// See `find_rename_call`.
   using RenameQuery = std::function<Task<std::optional<RenameCall>>(pid_t thread)>;
 
+  struct KernelEntries {
+    std::function<Task<>(EntryName)> wait_for_lock;  ///< See `Notifier::wait_for_directory_lock`.
+    std::function<bool(const EntryName&)> may_be_cached;  ///< See `DirectoryNodes::may_have_entry`.
+  };
+
   /// The last two make the kernel send the RENAME, which the store decides by names.
   enum class Answer : uint8_t {
     kFile,
+    kStale,   ///< The kernel repeats the call, unless that creates the name.
     kAlias,   ///< Right for either name of the call. See `DirectoryNodes`.
     kAbsent,  ///< Only for the new name. With RENAME_NOREPLACE, the kernel refuses any entry there.
   };
@@ -32,12 +40,18 @@ class MovedFiles {
   MovedFiles(FileSystem& file_system, RenameQuery find_rename_call)
       : file_system_(file_system), find_rename_call_(std::move(find_rename_call)) {}
 
+  /// Without them, no hidden call counts as a `rename`.
+  void set_kernel_entries(KernelEntries entries) { kernel_entries_ = std::move(entries); }
+
   /// `file` is empty if the lookup has failed.
   void record_lookup(Caller caller, EntryName name, std::optional<FileId> file);
   void forget_lookups(Caller caller) { lookups_.erase(caller.thread); }
 
-  /// Returns the answer to the last lookup of `caller`, which has found `file`.
-  Task<Answer> select_answer(Caller caller, Attributes file);
+  /// Records a RENAME request, whose caller has the lock of the directory of `source`.
+  void record_rename(const EntryName& source);
+
+  /// Returns the answer to the last lookup of `caller`, which has found `file` as `name`.
+  Task<Answer> select_answer(Caller caller, EntryName name, Attributes file, bool may_repeat_call);
 
  private:
   struct Lookup {
@@ -52,10 +66,37 @@ class MovedFiles {
     uint64_t serial = 0;
   };
 
+  /// The wait for a directory's lock.
+  struct Barrier {
+    bool has_passed = false;
+    Condition passed;
+  };
+
+  /// A name under which a hidden `rename` may have found its file.
+  struct HiddenSource {
+    EntryName name;
+    uint64_t serial = 0;
+    std::shared_ptr<Barrier> barrier;
+  };
+
+  std::optional<EntryName> find_previous_name(Caller caller, const EntryName& name,
+                                              FileId file) const;
+  Task<Answer> answer_moved_file(Caller caller, EntryName name, EntryName previous, Attributes file,
+                                 bool may_repeat_call);
+  Task<Answer> answer_hidden_call(EntryName name, EntryName previous, Attributes file,
+                                  bool may_repeat_call);
+  Task<> pass_barrier(FileId file, EntryName name, std::shared_ptr<Barrier> barrier);
+  HiddenSource& record_hidden_source(FileId file, EntryName name);
+
   FileSystem& file_system_;
+  std::optional<KernelEntries> kernel_entries_;
   RenameQuery find_rename_call_;
   absl::flat_hash_map<pid_t, RecentLookups> lookups_;
+  /// Has each lookup of the threads with the id 0, which cannot be told apart.
+  absl::flat_hash_map<FileId, HiddenSource> hidden_sources_;
+  absl::flat_hash_map<std::pair<FileId, std::string>, FileId> hidden_files_;  ///< The inverse.
   uint64_t lookup_count_ = 0;
+  uint64_t hidden_source_count_ = 0;
 };
 
 }  // namespace mayfly

@@ -45,7 +45,10 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
       const Attributes attributes,
       translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
   using Answer = MovedFiles::Answer;
-  const Answer answer = co_await resolver_.get_moved_files().select_answer(caller, attributes);
+  const bool may_repeat_call = caller.thread == 0 || !resolver_.is_retrying(caller);
+  const Answer answer = co_await resolver_.get_moved_files().select_answer(
+      caller, {directory, name}, attributes, may_repeat_call);
+  if (answer == Answer::kStale) co_return Error{ESTALE};
   if (answer == Answer::kAbsent) co_return Error{ENOENT};
   co_return EntryReply{.attributes = attributes, .needs_alias = answer == Answer::kAlias};
 }
@@ -161,6 +164,7 @@ Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directo
 Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, std::string name,
                                                FileId new_directory, std::string new_name,
                                                unsigned flags, std::optional<FileId> target) {
+  resolver_.get_moved_files().record_rename({directory, name});
   if ((flags & ~RENAME_NOREPLACE) != 0) co_return Error{EINVAL};
   for (const FileId parent : {directory, new_directory}) {
     CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, parent, W_OK | X_OK));

@@ -1,17 +1,12 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <optional>
+
 #include "base/result.h"
-#include "frontend/fuse/inspection/system_call.h"
 
 namespace mayfly {
-
-/// A synchronous call of the `write` family.
-struct WriteCall {
-  SystemCall system_call;
-  uint64_t length = 0;  ///< 0 if the buffers are unknown.
-
-  bool operator==(const WriteCall&) const = default;
-};
 
 /// The state of one WRITE request that `HiddenWriteErrors` shares with the code that serves it.
 struct WriteAttempt {
@@ -20,8 +15,9 @@ struct WriteAttempt {
   uint64_t length = 0;
   Status refusal;  ///< If it is an error, the request must fail with it and store nothing.
 
-  // The server of the request sets these.
-  std::optional<WriteCall> call;  ///< Empty if /proc does not show it.
+  // The server of the request sets these, the first two only unless it has stored all bytes.
+  std::optional<uint64_t> call_length;  ///< Empty if /proc shows no synchronous call.
+  bool starts_call = false;             ///< False if that is unknown.
   bool is_append = false;
   bool may_have_stored = false;
 };

@@ -1,164 +1,293 @@
 #include "frontend/fuse/operations/write_calls.h"
 
-#include <sys/resource.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
 
-#include "frontend/fuse/mount/client_interface.h"
-
 namespace mayfly {
-namespace {
 
-/// Returns `query()`, or EINTR after repeated timeouts. A guess could overwrite other nodes' data.
-template <typename Query, typename Value = std::invoke_result_t<Query>>
-Task<Result<Value>> run_inspection(CallerInspector& inspector, Query query) {
-  constexpr int kMaxAttemptCount = 3;
-  const auto wrapped_query = [query] { return std::make_optional(query()); };
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    std::optional<Value> value = co_await inspector.try_query(wrapped_query);
-    if (value) co_return *std::move(value);
+void WriteCalls::add_handle(KernelFile file, uint64_t size, bool is_emptied) {
+  if (is_emptied) KernelSizes::Change(sizes_, file.id).confirm_size(0);
+  if (!file.is_writable) return;
+  const std::shared_ptr<KernelSize> kernel_size = sizes_.get_size(file.id);
+  if (handle_counts_[file.id]++ == 0 && !is_emptied) kernel_size->expected = size;
+  handles_[file.handle] = {kernel_size, kernel_size->serial};
+}
+
+void WriteCalls::remove_handle(KernelFile file) {
+  if (handles_.erase(file.handle) == 0 || --handle_counts_.at(file.id) > 0) return;
+  handle_counts_.erase(file.id);
+  turns_.end_call(file.id);
+}
+
+auto WriteCalls::store_request(Request request, WriteAttempt& attempt,
+                               bool allows_direct_short_count) -> Task<Result<StoredRange>> {
+  Handle& handle = handles_.at(request.file.handle);
+  KernelSize& size = *handle.size;
+  Write write{request, attempt, handle, handle.run, size.expected};
+  if (write.run && (write.run->thread != attempt.thread || write.run->range.end != request.offset))
+    write.run.reset();
+  const Result<StoredRange> stored = co_await place_and_store(write, allows_direct_short_count);
+  const uint64_t end = request.offset + request.bytes.size();
+  handle.remainder = {};
+  if (stored && stored->length == request.bytes.size()) {
+    size.minimum = std::max(size.minimum, end);
+    size.expected = std::max(size.expected, end);
+    handle.run = {attempt.thread,
+                  {write.run ? write.run->range.begin : request.offset, end},
+                  attempt.is_append,
+                  stored->offset + stored->length};
+    if (write.remainder.length > stored->length)
+      handle.remainder = {write.remainder.system_call, write.remainder.length - stored->length};
+    co_return stored;
   }
+  // After `fuse_direct_IO` has failed, the size lacks the earlier requests too.
+  size.minimum = 0;
+  handle.run.reset();
+  if (co_await inspect_call(write) && write.call) {
+    attempt.call_length = write.call->length;
+    const Result<std::optional<uint64_t>> index = co_await find_index(write, attempt.is_append);
+    attempt.starts_call = index && *index == 0U;
+  }
+  co_return stored;
+}
+
+auto WriteCalls::place_and_store(Write& write, bool allows_direct_short_count)
+    -> Task<Result<StoredRange>> {
+  using enum PageCache::Zeroing;
+  WriteAttempt& attempt = write.attempt;
+  const KernelFile file = write.file;
+  attempt.is_append = write.is_append();
+  const PageCache::Zeroing zeroing = page_cache_.find_zeroing(file, write.offset, write.bytes);
+  CO_RETURN_IF_ERROR(attempt.refusal);
+  // The base of a page has the bytes that the kernel has sent.
+  std::vector<std::byte> received;
+  if (zeroing != kNone) {
+    received.assign(write.bytes.begin(), write.bytes.end());
+    CO_RETURN_IF_ERROR(co_await inspect_call(write));
+    const bool is_append =
+        write.call && write.call->flags != 0 ? write.call->flags == RWF_APPEND : write.is_append();
+    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> index, co_await find_index(write, is_append));
+    Result<bool> is_restored = false;
+    if (index) is_restored = co_await verify_bytes(write, *index, /*restores_zeros=*/true);
+    CO_RETURN_IF_ERROR(is_restored);
+    if (zeroing == kLikely && !*is_restored) co_return Error{EINTR};
+  }
+  CO_ASSIGN_OR_RETURN(Placement placement, co_await select_placement(write));
+  while (true) {
+    attempt.is_append = placement == Placement::kAppend;
+    CO_ASSIGN_OR_RETURN(
+        MappedPages::Transfer transfer,
+        co_await page_cache_.begin_write(file, write.offset,
+                                         received.empty() ? write.bytes : std::span(received),
+                                         /*may_be_zeroed=*/!received.empty()));
+    attempt.may_have_stored = true;
+    if (attempt.is_append) co_return co_await append_request(write, allows_direct_short_count);
+    const Status status =
+        co_await (placement == Placement::kHole
+                      ? file_system_.write_file_if(file.handle, write.offset, write.bytes, {})
+                      : file_system_.write_file(file.handle, write.offset, write.bytes));
+    if (status) co_return StoredRange{write.offset, write.bytes.size()};
+    const bool is_refused = status.get_code() == ECANCELED || status.get_code() == EALREADY;
+    if (placement != Placement::kHole || !is_refused) co_return status.get_error();
+    attempt.may_have_stored = status.get_code() == EALREADY;
+    transfer.credit = {};  // An inspection can wait for a page fault.
+    CO_ASSIGN_OR_RETURN(placement, co_await resolve_refusal(write, attempt.may_have_stored));
+  }
+}
+
+auto WriteCalls::select_placement(Write& write) -> Task<Result<Placement>> {
+  Handle& handle = write.handle;
+  if (write.mode != AppendMode::kDefault)
+    co_return write.is_append() ? Placement::kAppend : Placement::kOverwrite;
+  if (const Remainder remainder = handle.remainder; write.run && remainder.length > 0) {
+    // The kernel can end a call early, and the thread's next one then continues at that offset.
+    CO_RETURN_IF_ERROR(co_await inspect_call(write));
+    if (write.call && write.call->system_call == remainder.system_call) {
+      write.remainder = remainder;
+      co_return write.run->is_append ? Placement::kAppend : Placement::kOverwrite;
+    }
+  }
+  if (write.is_append()) co_return co_await select_append_placement(write);
+  if (write.offset < handle.size->minimum) co_return Placement::kOverwrite;
+  // Write-behind cannot wait for a refusal.
+  const bool has_write_behind = file_system_.has_write_behind();
+  bool needs_inspection = (handle.has_used_append_flag || has_write_behind) && !handle.is_hidden;
+  if (!has_write_behind && write.offset > 0 && write.offset == write.expected_size) {
+    // After another node's truncate, the kernel's size is in a hole. Only then is this a request.
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await file_system_.get_attributes_for_opening(write.file.id));
+    needs_inspection |= attributes.size < write.offset;
+  }
+  if (needs_inspection) {
+    CO_RETURN_IF_ERROR(co_await inspect_call(write));
+    if (write.call && write.call->flags == RWF_APPEND) co_return co_await apply_append_flag(write);
+  }
+  if (has_write_behind) co_return Placement::kOverwrite;
+  if (write.offset >= write.expected_size) co_return Placement::kHole;
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+  co_return write.is_size_exact&& write.offset < size ? Placement::kOverwrite : Placement::kHole;
+}
+
+auto WriteCalls::select_append_placement(Write& write) -> Task<Result<Placement>> {
+  if (write.offset == write.expected_size || (write.run && write.run->is_append))
+    co_return Placement::kAppend;
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+  if (write.offset == size) co_return Placement::kAppend;
+  CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  if (!write.call) {
+    // Kernels before 6.9 give this error for RWF_NOAPPEND.
+    if (write.is_size_exact) co_return Error{EOPNOTSUPP};
+    co_return Placement::kAppend;
+  }
+  if (write.call->flags != kNoAppendFlag || write.offset < write.call->offset)
+    co_return Placement::kAppend;
+  const uint64_t index = write.offset - write.call->offset;
+  CO_ASSIGN_OR_RETURN(const bool is_verified, co_await verify_bytes(write, index, false));
+  if (!is_verified) co_return Placement::kAppend;
+  write.remainder = {write.call->system_call, write.call->length - index};
+  co_return Placement::kOverwrite;
+}
+
+/// Decides a request whose range is no hole.
+auto WriteCalls::resolve_refusal(Write& write, bool may_have_stored) -> Task<Result<Placement>> {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+  const uint64_t run_begin = write.run ? write.run->range.begin : write.offset;
+  const bool may_start_at_size = run_begin <= size && size <= write.offset;
+  if (write.is_size_exact && !may_start_at_size) co_return Placement::kOverwrite;
+  CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  if (!write.call) {
+    if (may_start_at_size || write.offset == write.expected_size)
+      co_return co_await refuse_hidden_call(write);
+    co_return Placement::kOverwrite;
+  }
+  if (write.call->flags != RWF_APPEND) {
+    write.handle.size_serial = write.handle.size->serial;
+    co_return Placement::kOverwrite;
+  }
+  if (!may_have_stored) co_return co_await apply_append_flag(write);
+  write.handle.has_used_append_flag = write.attempt.is_append = true;
+  co_return make_error(EIO, "another node has written into an append to file {}", write.file.id);
+}
+
+/// A repetition of the call finds the file's size in the kernel, so it is right in either case.
+auto WriteCalls::refuse_hidden_call(Write& write) -> Task<Result<Placement>> {
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await file_system_.measure_attributes(write.file.id));
+  if (attributes.size <= write.offset) {
+    // The bytes are those of a write in flight.
+    CO_ASSIGN_OR_RETURN(attributes, co_await file_system_.collect_attributes(write.file.id));
+  }
+  if (attributes.size <= write.offset) co_return Placement::kOverwrite;
+  page_cache_.mark_outdated(write.file.id);
+  (co_await CurrentExecutor()).spawn(page_cache_.revalidate_with_inode_lock(attributes));
   co_return Error{EINTR};
 }
 
-uint64_t get_total_length(std::span<const AddressRange> buffers) {
-  uint64_t length = 0;
-  for (const AddressRange& buffer : buffers) length += buffer.length;
-  return length;
+/// Places a request of a thread that is in a call with RWF_APPEND.
+auto WriteCalls::apply_append_flag(Write& write) -> Task<Result<Placement>> {
+  // From then on, the first request of each such call is inspected.
+  const bool was_inspected =
+      std::exchange(write.handle.has_used_append_flag, true) && !write.handle.is_hidden;
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> index, co_await find_index(write, true));
+  if (index != 0U && !was_inspected) {
+    write.attempt.is_append = true;
+    co_return make_error(EIO, "another node has written into an append to file {}", write.file.id);
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_verified, co_await verify_bytes(write, 0, false));
+  // It is an asynchronous request of the same thread, or the buffer has changed.
+  if (!is_verified) {
+    write.call.reset();
+    co_return Placement::kHole;
+  }
+  write.remainder = {write.call->system_call, write.call->length};
+  co_return Placement::kAppend;
 }
 
-}  // namespace
-
-/// Leaves `Call::buffers` empty if the request needs none of them.
-auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
-  const pid_t thread = request.thread;
-  const std::optional<SystemCall> system_call = wait_for_system_call(thread);
-  if (!system_call) return std::nullopt;
-  const long number = system_call->number;
-  const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
-  if (!is_vectored && number != SYS_write && number != SYS_pwrite64) return std::nullopt;
-
-  Call call;
-  call.system_call = *system_call;
-  if (number == SYS_pwritev2)
-    call.flags = static_cast<int>(system_call->arguments[5]) & (RWF_APPEND | kNoAppendFlag);
-  const bool may_be_split = request.is_append && (is_vectored || !request.file.is_direct);
-  if (call.flags == 0 && !may_be_split && !request.may_be_zeroed) {
-    if (const auto buffers = decode_buffers(thread, *system_call))
-      call.length = get_total_length(*buffers);
-    return call;
+/// Returns the prefix of the bytes that a full store has accepted, unless it is empty.
+auto WriteCalls::append_request(Write& write, bool allows_direct_short_count)
+    -> Task<Result<StoredRange>> {
+  const bool had_turn = write.run && write.run->is_append && turns_.has_turn(write.file.id);
+  std::optional<ByteRange> prefix;
+  Result<uint64_t> offset = co_await turns_.append_bytes(write.file, write.bytes, &prefix, false);
+  // A full store refuses an atomic append as a whole, which it can do only at its first request.
+  if (offset.get_code() == ENOSPC && prefix && prefix->get_length() == 0 &&
+      co_await continues_atomic_append(write)) {
+    prefix.reset();
+    offset = co_await turns_.append_bytes(write.file, write.bytes, &prefix, true);
   }
-
-  std::optional<TransferCall> transfer = decode_transfer_call(thread, *system_call);
-  if (!transfer || !is_descriptor_of(thread, transfer->descriptor, request.file.id))
-    return std::nullopt;
-  static_cast<TransferCall&>(call) = *std::move(transfer);
-  call.length = get_total_length(call.buffers);
-  rlimit limit = {};
-  call.has_size_limit = ::syscall(SYS_prlimit64, thread, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
-                        limit.rlim_cur < request.offset + kMaxIoSize;
-  return call;
+  if (offset && had_turn && *offset != write.run->stored_end) {
+    // An eviction has ended the turn. The kernel raises its size only at the end of a call.
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+    if (size < write.offset)
+      co_return make_error(EIO, "another node has written into an append to file {}",
+                           write.file.id);
+  }
+  if (offset) co_return StoredRange{*offset, write.bytes.size()};
+  write.attempt.may_have_stored = !prefix || prefix->get_length() > 0;
+  if (!prefix || prefix->get_length() == 0) co_return offset.get_error();
+  // `fuse_direct_IO` would turn a short count into EIO.
+  if ((write.open_flags & O_DIRECT) != 0 &&
+      !(allows_direct_short_count && co_await inspect_call(write) && write.call)) {
+    co_return offset.get_error();
+  }
+  co_return StoredRange{prefix->begin, prefix->get_length()};
 }
 
-Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
-  HandleState& state = handles_[request.file.handle];
-  Plan plan = {.is_append = request.is_append};
-  if (state.remainder.starts_with(request)) {
-    // The kernel can end a call early, and the thread's next one then continues at that offset.
-    const auto query = [thread = request.thread] {
-      return find_system_call(thread, kSynchronousAttemptCount);
-    };
-    const std::optional<SystemCall> current_call = co_await inspector_->try_query(query);
-    if (current_call && current_call != state.remainder.call.system_call) state.remainder = {};
-  }
-  if (const Remainder& remainder = state.remainder; remainder.starts_with(request)) {
-    plan.call = remainder.call;
-    plan.is_append = remainder.is_append;
-    plan.is_verified = remainder.is_joined;
-    if (remainder.is_joined) plan.stored = remainder.stored;
-    co_return plan;
-  }
-  const bool starts_call = !state.has_failed;
-  if (inspector_ == nullptr || request.thread == 0 || (!starts_call && !request.may_be_zeroed))
-    co_return plan;
-  const auto query = [request] { return find_call(request); };
-  CO_ASSIGN_OR_RETURN(const std::optional<Call> call, co_await run_inspection(*inspector_, query));
-  state.has_failed |= !call;
-  if (!state.has_failed) plan.call = {call->system_call, call->length};
-  if (!call || call->buffers.empty()) co_return plan;
-
-  const bool is_append = call->flags == 0 ? request.is_append : call->flags == RWF_APPEND;
-  if (is_append ? !starts_call : request.offset < call->offset) co_return plan;
-  const uint64_t index = is_append ? 0 : request.offset - call->offset;
-  const uint64_t call_length = call->length;
-  const bool is_joined = is_append && request.bytes.size() < call_length &&
-                         call_length <= kMaxIoSize && !call->has_size_limit;
-  const uint64_t length = is_joined ? call_length : request.bytes.size();
-  if (is_joined || is_append != request.is_append || request.may_be_zeroed) {
-    Credit credit = co_await buffer_bytes_.acquire(length);
-    CO_ASSIGN_OR_RETURN(std::vector<std::byte> bytes,
-                        co_await load_bytes(request, *call, index, length));
-    if (bytes.empty()) {
-      state.has_failed |= starts_call;
-      plan.call.reset();
-      co_return plan;
-    }
-    plan.is_append = is_append;
-    plan.is_verified = true;
-    if (is_joined) {
-      plan.call_bytes = std::move(bytes);
-      plan.credit = std::move(credit);
-    }
-  }
-  if (is_append || request.is_append) {
-    state.remainder = {.thread = request.thread,
-                       .offset = request.offset,
-                       .length = call_length - index,
-                       .is_append = is_append,
-                       .is_joined = is_joined,
-                       .call = {call->system_call, call_length}};
-  }
-  co_return plan;
+Task<bool> WriteCalls::continues_atomic_append(Write& write) {
+  if (!write.run || !write.run->is_append) co_return false;
+  const Result<uint64_t> size = co_await measure_size(write);
+  if (!size || *size >= write.offset || !co_await inspect_call(write)) co_return false;
+  const uint64_t minimum_length = write.offset + write.bytes.size() - *size;
+  co_return (write.call ? write.call->length : minimum_length) <= kMaxIoSize;
 }
 
-void WriteCalls::finish_write(const Request& request, std::optional<StoredRange> stored) {
-  Remainder& remainder = handles_.at(request.file.handle).remainder;
-  if (!stored || stored->length < request.bytes.size() || !remainder.starts_with(request)) {
-    remainder = {};
-    return;
-  }
-  remainder.offset += request.bytes.size();
-  remainder.length -= request.bytes.size();
-  remainder.stored = {stored->offset + request.bytes.size(), stored->length - request.bytes.size()};
+Task<Result<uint64_t>> WriteCalls::measure_size(Write& write) {
+  KernelSize& size = *write.handle.size;
+  const uint64_t serial = size.serial;
+  CO_ASSIGN_OR_RETURN(const KernelAttributes kernel,
+                      co_await descriptors_.get_attributes(write.file.id));
+  if (size.is_unchanged_since(serial)) size.minimum = size.expected = kernel.size;
+  write.is_size_exact = size.is_unchanged_since(write.handle.size_serial);
+  co_return kernel.size;
 }
 
-/// Returns `length` bytes of `call` from `index` on, and copies their start into `request`. Returns
-/// none if they are not those of `request`, which may be an asynchronous one of the same thread.
-Task<Result<std::vector<std::byte>>> WriteCalls::load_bytes(Request request, const Call& call,
-                                                            uint64_t index, uint64_t length) {
-  std::vector<AddressRange> buffers = call.buffers;
-  for (AddressRange& buffer : buffers) {
-    const uint64_t skipped_length = std::min(index, buffer.length);
-    buffer = {buffer.begin + skipped_length, buffer.length - skipped_length};
-    index -= skipped_length;
+Task<Status> WriteCalls::inspect_call(Write& write) {
+  if (std::exchange(write.is_inspected, true)) co_return {};
+  if (write.attempt.thread != 0) {
+    CO_ASSIGN_OR_RETURN(write.call,
+                        co_await find_write_call(inspector_, write.attempt.thread, write.file.id));
   }
-  const auto query = [thread = request.thread, buffers, length] {
-    std::vector<std::byte> loaded(length);
-    loaded.resize(read_thread_memory(thread, buffers, loaded));
-    return loaded;
-  };
-  CO_ASSIGN_OR_RETURN(std::vector<std::byte> bytes, co_await run_inspection(*inspector_, query));
+  write.handle.is_hidden |= !write.call;
+  co_return {};
+}
+
+/// Returns the index of the request's first byte in `write.call`, if that is known.
+Task<Result<std::optional<uint64_t>>> WriteCalls::find_index(Write& write, bool is_append) {
+  if (!write.call || (!is_append && write.offset < write.call->offset)) co_return std::nullopt;
+  if (!is_append) co_return std::optional(write.offset - write.call->offset);
+  if (!write.run || write.call->length == write.bytes.size()) co_return std::optional<uint64_t>(0);
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+  // The kernel raises its size only at the end of a call, and splits a cached one at pages.
+  if (size < write.offset && size >= write.run->range.begin)
+    co_return std::optional(write.offset - size);
+  const bool is_first = (size == write.offset && write.is_size_exact) ||
+                        (!write.file.is_direct && write.offset % get_page_size() != 0);
+  co_return is_first ? std::optional<uint64_t>(0) : std::nullopt;
+}
+
+/// Returns whether the request has the bytes of `write.call` from `index` on. It may instead be an
+/// asynchronous one of the same thread.
+Task<Result<bool>> WriteCalls::verify_bytes(Write& write, uint64_t index, bool restores_zeros) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::byte> bytes,
+                      co_await read_call_bytes(inspector_, write.attempt.thread, *write.call, index,
+                                               write.bytes.size()));
   const auto does_match = [&](std::byte received, std::byte original) {
-    return received == original || (request.may_be_zeroed && received == std::byte{0});
+    return received == original || (restores_zeros && received == std::byte{0});
   };
-  if (bytes.size() != length ||
-      !std::equal(request.bytes.begin(), request.bytes.end(), bytes.begin(), does_match)) {
-    co_return std::vector<std::byte>();
-  }
-  std::copy_n(bytes.begin(), request.bytes.size(), request.bytes.begin());
-  co_return bytes;
+  if (!std::ranges::equal(write.bytes, bytes, does_match)) co_return false;
+  std::ranges::copy(bytes, write.bytes.begin());
+  co_return true;
 }
 
 }  // namespace mayfly

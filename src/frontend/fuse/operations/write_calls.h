@@ -1,90 +1,131 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <absl/container/node_hash_map.h>
 
-#include "frontend/fuse/inspection/caller_inspector.h"
+#include "frontend/fuse/inspection/write_call.h"
+#include "frontend/fuse/mount/client_interface.h"
+#include "frontend/fuse/mount/kernel_sizes.h"
+#include "frontend/fuse/operations/append_turns.h"
 #include "frontend/fuse/operations/write_attempt.h"
-#include "frontend/fuse/page_cache/mapped_pages.h"
 
 namespace mayfly {
 
-/// Completes WRITE requests from the system calls that cause them. A request has neither the flags
-/// of `pwritev2` nor the end of its call, and the kernel can zero bytes of a cached one.
+/// Stores WRITE requests as their system calls require. A request lacks the flags of `pwritev2`,
+/// and the kernel can zero bytes of a cached one.
 ///
-/// Every call is inspected, until /proc does not show one of its handle. Methods run on the
-/// executor.
+/// The request of RWF_APPEND equals that of a `pwrite` at the kernel's size. So a request that may
+/// be at that size is stored only into a hole, and /proc is read after a refusal. The request of
+/// RWF_NOAPPEND equals that of an append, but is at another offset. Methods run on the executor.
 class WriteCalls {
  public:
   struct Request {
     KernelFile file;
-    pid_t thread = 0;
     uint64_t offset = 0;
     std::span<std::byte> bytes;
-    bool is_append = false;
-    bool may_be_zeroed = false;
+    int open_flags = 0;
+    AppendMode mode = AppendMode::kDefault;  ///< See `kSetAppendModeCommand`.
   };
 
-  /// Begins with the first byte of a request. It is longer for a joined call, and shorter if the
-  /// store has refused the rest.
+  /// Begins with the first byte of a request. It is shorter if the store has refused the rest.
   struct StoredRange {
     uint64_t offset = 0;
     uint64_t length = 0;
   };
 
-  struct Plan {
-    bool is_append = false;
-    bool is_verified = false;  ///< The store gets the caller's bytes, even if they were zeroed.
-    std::vector<std::byte> call_bytes;  ///< If not empty, append these instead.
-    std::optional<StoredRange> stored;  ///< Set if an earlier request has stored the bytes.
-    Credit credit;
-    std::optional<WriteCall> call;
-  };
+  WriteCalls(FileSystem& file_system, PageCache& page_cache, KernelDescriptors& descriptors,
+             KernelSizes& sizes, CallerInspector& inspector)
+      : file_system_(file_system),
+        page_cache_(page_cache),
+        descriptors_(descriptors),
+        sizes_(sizes),
+        inspector_(inspector),
+        turns_(file_system, page_cache, descriptors) {}
 
-  /// Without `inspector`, each request stands for itself.
-  explicit WriteCalls(CallerInspector* inspector) : inspector_(inspector) {}
+  /// Follows `PageCache::add_file` for a file that has `size`.
+  void add_handle(KernelFile file, uint64_t size, bool is_emptied);
+  void remove_handle(KernelFile file);
 
-  /// Restores zeroed bytes of `request`. Call `finish_write` once they are stored or refused.
-  Task<Result<Plan>> plan_write(Request request);
-  void finish_write(const Request& request, std::optional<StoredRange> stored);
+  /// Calls `PageCache::begin_write`. With `allows_direct_short_count`, a synchronous call with
+  /// O_DIRECT can return a short count.
+  Task<Result<StoredRange>> store_request(Request request, WriteAttempt& attempt,
+                                          bool allows_direct_short_count);
 
-  void remove_handle(FileHandle handle) { handles_.erase(handle); }
+  /// Precedes a request whose caller holds the inode lock of `file`, and is no WRITE.
+  void end_call(FileId file) { turns_.end_call(file); }
+
+  /// Precedes a reply that gives the kernel `size`, which it takes under the inode lock.
+  void record_truncate(FileId file, uint64_t size) {
+    KernelSizes::Change(sizes_, file).confirm_size(size);
+  }
 
  private:
-  struct Call : TransferCall {
-    SystemCall system_call;
-    uint64_t length = 0;
-    int flags = 0;
-    bool has_size_limit = false;  ///< RLIMIT_FSIZE can end the call early.
+  enum class Placement : uint8_t { kOverwrite, kAppend, kHole };
+
+  /// The last successful requests of a handle that are adjacent and of one thread. It has the
+  /// earlier requests of the present call.
+  struct Run {
+    pid_t thread = 0;
+    ByteRange range;
+    bool is_append = false;
+    uint64_t stored_end = 0;
   };
 
-  /// The requests of a call that are yet to finish.
+  /// The rest of a call whose flags contradict those of its descriptor.
   struct Remainder {
-    pid_t thread = 0;
-    uint64_t offset = 0;
+    SystemCall system_call;
     uint64_t length = 0;
-    bool is_append = false;
-    bool is_joined = false;  ///< The call's first request stores all of its bytes.
-    StoredRange stored;
-    WriteCall call;
+  };
 
-    bool starts_with(const Request& request) const {
-      return length > 0 && thread == request.thread && offset == request.offset &&
-             request.bytes.size() <= length;
+  struct Handle {
+    std::shared_ptr<KernelSize> size;
+    uint64_t size_serial = 0;  ///< From before the present call.
+    std::optional<Run> run;
+    Remainder remainder;
+    bool has_used_append_flag = false;
+    bool is_hidden = false;  ///< /proc has not shown one of its calls.
+  };
+
+  /// A request in progress.
+  struct Write : Request {
+    WriteAttempt& attempt;
+    Handle& handle;
+    std::optional<Run> run;         ///< Set if the request follows it directly.
+    uint64_t expected_size = 0;     ///< `KernelSize::expected` at its arrival.
+    std::optional<WriteCall> call;  ///< Set by `inspect_call`.
+    bool is_inspected = false;
+    bool is_size_exact = false;  ///< `measure_size` has returned the size at the start of the call.
+    Remainder remainder;         ///< Includes this request.
+
+    bool is_append() const {
+      return mode == AppendMode::kDefault ? (open_flags & O_APPEND) != 0
+                                          : mode == AppendMode::kAppend;
     }
   };
 
-  struct HandleState {
-    bool has_failed = false;  ///< The start of a call is then unknown.
-    Remainder remainder;
-  };
+  Task<Result<StoredRange>> place_and_store(Write& write, bool allows_direct_short_count);
+  Task<Result<Placement>> select_placement(Write& write);
+  Task<Result<Placement>> select_append_placement(Write& write);
+  Task<Result<Placement>> resolve_refusal(Write& write, bool may_have_stored);
+  Task<Result<Placement>> refuse_hidden_call(Write& write);
+  Task<Result<Placement>> apply_append_flag(Write& write);
+  Task<Result<StoredRange>> append_request(Write& write, bool allows_direct_short_count);
+  Task<bool> continues_atomic_append(Write& write);
 
-  static std::optional<Call> find_call(const Request& request);
-  Task<Result<std::vector<std::byte>>> load_bytes(Request request, const Call& call, uint64_t index,
-                                                  uint64_t length);
+  Task<Result<uint64_t>> measure_size(Write& write);
+  Task<Status> inspect_call(Write& write);
+  Task<Result<std::optional<uint64_t>>> find_index(Write& write, bool is_append);
+  Task<Result<bool>> verify_bytes(Write& write, uint64_t index, bool restores_zeros);
 
-  CallerInspector* inspector_;
-  absl::node_hash_map<FileHandle, HandleState> handles_;
-  CreditPool buffer_bytes_{kMaxIoSize};
+  FileSystem& file_system_;
+  PageCache& page_cache_;
+  KernelDescriptors& descriptors_;
+  KernelSizes& sizes_;
+  CallerInspector& inspector_;
+  AppendTurns turns_;
+  absl::node_hash_map<FileHandle, Handle> handles_;
+  absl::flat_hash_map<FileId, size_t> handle_counts_;
 };
 
 }  // namespace mayfly

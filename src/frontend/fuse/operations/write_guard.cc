@@ -37,7 +37,7 @@ Task<Result<size_t>> WriteGuard::write_file(fuse_file_info info, pid_t thread, u
   }
   bool may_be_hidden = errors.may_continue_call(attempt);
   // `fuse_direct_IO` returns the error of any request.
-  if (may_be_hidden && !attempt.call && (info.flags & O_DIRECT) != 0)
+  if (may_be_hidden && !attempt.call_length && (info.flags & O_DIRECT) != 0)
     may_be_hidden = !co_await is_in_asynchronous_call(thread);
   errors.record_failure(attempt, size.get_error(), may_be_hidden);
   co_return size;
@@ -58,6 +58,7 @@ Task<Status> WriteGuard::flush_file(fuse_file_info info, pid_t thread) {
 }
 
 Task<Status> WriteGuard::sync_file(fuse_file_info info) {
+  calls_.end_call(files_.get_file(info).id);
   const Status synced = co_await files_.sync_file(info);
   if (const auto errors = hidden_errors_.find({info.fh}); errors != hidden_errors_.end())
     CO_RETURN_IF_ERROR(errors->second.take_sync_error());
@@ -85,6 +86,8 @@ Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, size_t lengt
 
 Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, struct stat values,
                                                     int fields, std::optional<FileHandle> handle) {
+  calls_.end_call(file);
+  const bool is_truncate = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (handle) {
     const auto size = static_cast<uint64_t>(values.st_size);
     CO_ASSIGN_OR_RETURN(const bool is_skipped,
@@ -101,7 +104,10 @@ Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, 
       handle.reset();
     }
   }
-  co_return co_await names_.set_attributes(caller, file, values, fields, handle);
+  const Result<Attributes> attributes =
+      co_await names_.set_attributes(caller, file, values, fields, handle);
+  if (attributes && is_truncate) calls_.record_truncate(file, attributes->size);
+  co_return attributes;
 }
 
 Task<Result<bool>> WriteGuard::may_be_rollback(pid_t thread, FileId file, FileHandle handle,

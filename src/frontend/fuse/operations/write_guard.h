@@ -18,10 +18,12 @@ namespace mayfly {
 /// It also reports the `HiddenWriteErrors` of synchronous calls.
 class WriteGuard {
  public:
-  WriteGuard(FileSystem& file_system, FileOperations& files, NamespaceOperations& names,
-             PageCache& page_cache, KernelDescriptors& descriptors, CallerInspector& inspector)
+  WriteGuard(FileSystem& file_system, FileOperations& files, WriteCalls& calls,
+             NamespaceOperations& names, PageCache& page_cache, KernelDescriptors& descriptors,
+             CallerInspector& inspector)
       : file_system_(file_system),
         files_(files),
+        calls_(calls),
         names_(names),
         page_cache_(page_cache),
         descriptors_(descriptors),
@@ -60,6 +62,7 @@ class WriteGuard {
 
   FileSystem& file_system_;
   FileOperations& files_;
+  WriteCalls& calls_;
   NamespaceOperations& names_;
   PageCache& page_cache_;
   KernelDescriptors& descriptors_;

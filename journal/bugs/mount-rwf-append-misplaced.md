@@ -1,0 +1,14 @@
+# Without the preload library, `RWF_APPEND` can write into a hole, and `RWF_NOAPPEND` at the old end appends
+
+State: open
+
+- **Found by:** reasoning about [the fix](mount-rwf-append-ignored.md) (a model).
+- **Symptom:** Another node has written beyond a hole and has not closed the file. `RWF_APPEND` then writes into that hole,
+  and `RWF_NOAPPEND` exactly at the kernel's outdated size appends. Neither overwrites anything, but both were right while
+  every write was inspected. Where `/proc` hides the call, `RWF_APPEND` also leaves a hole after another node's truncate,
+  and still overwrites with `--write-behind`, or if the daemon raises the kernel's size before the request has arrived.
+- **Cause:** These requests equal those of plain writes, which every rank of a shared checkpoint sends.
+- **Fix:** None. Telling them apart needs an inspection of each such plain write, or its refusal.
+- **Test:** `test_rwf_append_follows_an_unclosed_write_after_a_hole` in `tests/cluster/semantics/test_fuse_limits.py` is an
+  expected failure.
+- **Evidence:** Linux 6.12, `fs/fuse/file.c`, `fuse_write_flags`; `generic_write_checks` reads the size without a request.

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+
+namespace mayfly {
+
+/// What is known of the kernel's size of a file without a measurement.
+struct KernelSize {
+  uint64_t minimum = 0;   ///< A call that begins now finds at least this size.
+  uint64_t expected = 0;  ///< Only a hint.
+  /// The server changes the size without the inode lock, so also during a call. This counts the
+  /// beginnings and the ends of such changes.
+  uint64_t serial = 0;
+  size_t pending_change_count = 0;
+
+  bool is_unchanged_since(uint64_t earlier_serial) const {
+    return serial == earlier_serial && pending_change_count == 0;
+  }
+};
+
+/// Follows the changes of the sizes that have a user. Methods run on the executor.
+class KernelSizes {
+ public:
+  /// Lasts while the server may change a size.
+  class Change {
+   public:
+    Change(KernelSizes& sizes, FileId file) : size_(sizes.get_size(file)) {}
+    Change(const Change&) = delete;
+    Change& operator=(const Change&) = delete;
+    ~Change() {
+      if (!is_pending_) return;
+      --size_->pending_change_count;
+      ++size_->serial;
+    }
+
+    /// These precede the kernel's adoption of `size`.
+    void announce_size(uint64_t size) {
+      size_->minimum = std::min(size_->minimum, size);
+      if (size != size_->expected) mark_pending();
+    }
+    void announce_minimum(uint64_t size) {
+      if (size > size_->minimum) mark_pending();
+    }
+
+    /// These follow it.
+    void confirm_size(uint64_t size) {
+      announce_size(size);
+      size_->expected = size;
+    }
+    void confirm_minimum(uint64_t size) { size_->expected = std::max(size_->expected, size); }
+
+   private:
+    void mark_pending() {
+      if (std::exchange(is_pending_, true)) return;
+      ++size_->pending_change_count;
+      ++size_->serial;
+    }
+
+    const std::shared_ptr<KernelSize> size_;
+    bool is_pending_ = false;
+  };
+
+  /// The result may outlive this object.
+  std::shared_ptr<KernelSize> get_size(FileId file) {
+    std::weak_ptr<KernelSize>& row = (*sizes_)[file];
+    if (std::shared_ptr<KernelSize> size = row.lock()) return size;
+    std::shared_ptr<KernelSize> size(new KernelSize, [sizes = sizes_, file](KernelSize* unused) {
+      delete unused;
+      sizes->erase(file);
+    });
+    row = size;
+    return size;
+  }
+
+ private:
+  using Table = absl::flat_hash_map<FileId, std::weak_ptr<KernelSize>>;
+
+  const std::shared_ptr<Table> sizes_ = std::make_shared<Table>();
+};
+
+}  // namespace mayfly
