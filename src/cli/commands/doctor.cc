@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <csignal>
+#include <fstream>
 
 #include <absl/strings/str_replace.h>
 
@@ -118,6 +119,17 @@ Finding check_preload_library() {
   if (library) return {*library};
   return {library.get_error().to_string() + "; programs will use FUSE alone", Severity::kWarning,
           "install bin/ and lib/ under one prefix whose path has no space or colon"};
+}
+
+Finding check_yama() {
+  int scope = 0;
+  std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> scope;
+  if (scope == 0) return {"the daemon can see system calls"};
+  if (scope == 1) return {"ptrace_scope is 1: the daemon sees the calls of preloaded programs"};
+  return {fmt::format("ptrace_scope is {}, which hides system calls from the daemon, so it refuses "
+                      "some that are ambiguous",
+                      scope),
+          Severity::kWarning, "ask an administrator to set kernel.yama.ptrace_scope to 1"};
 }
 
 /// The checks that create files, which `scratch_` removes.
@@ -261,6 +273,7 @@ class Doctor {
     add_finding("network", check_network(options_));
     add_finding("S3", check_s3_endpoint(options_.settings));
     add_finding("preload", check_preload_library());
+    add_finding("Yama", check_yama());
     add_finding("launcher", check_launcher(options_));
     // One write keeps the reports of several nodes apart.
     RETURN_IF_ERROR(print_text(fmt::format("{}:\n{}", get_local_host_name(), text_)));

@@ -111,6 +111,14 @@ bool has_mount_point_prefix(const char* path) {
   return has_mounts() && std::ranges::any_of(mount_list.get_entries(), is_prefix);
 }
 
+std::string_view find_socket_name(const char* directory) {
+  if (!has_mounts()) return {};
+  const std::span<const MountEntry> mounts = mount_list.get_entries();
+  const auto mount = std::ranges::find(
+      mounts, std::string_view(directory == nullptr ? "" : directory), &MountEntry::directory);
+  return (mount == mounts.end() ? mounts.front() : *mount).socket_name;
+}
+
 const char* get_mount_point(dev_t device) {
   const MountEntry* const mount = find_mount_of_device(device);
   return mount == nullptr || mount->directory.empty() ? "" : mount->directory.data();

@@ -18,6 +18,9 @@ std::optional<InodeIdentity> identify_store_path(int directory, const char* path
 /// Returns whether the absolute `path` begins with the name of a mount point.
 bool has_mount_point_prefix(const char* path);
 
+/// Returns the socket of the mount at `directory`, which may be null, or else of the first mount.
+std::string_view find_socket_name(const char* directory);
+
 /// Returns "" if it is unknown.
 const char* get_mount_point(dev_t device);
 

@@ -27,6 +27,7 @@ def select_problems(findings):
 def test_healthy_node_passes(store):
     findings = run_doctor(store, "--disk", "0")
     assert {"FUSE", "memory", "open files", "disk", "network", "launcher"} <= findings.keys()
+    assert "Yama" in findings
     assert not select_problems(findings)
     assert not store.find_leftovers() and not store.log_directory.exists()
 
