@@ -15,6 +15,7 @@ measures the kernel's size, and inspects the call only if it can have begun ther
 |---|---|---|
 | Only writes beside another writer need the condition | The first writer is not told of the second | Every possible write at the end has it |
 | The measured size is that at the call's start | The daemon raises it without the inode lock | `KernelSizes` counts such changes, and the call is inspected after one |
+| A load of the size that `open` has seen changes nothing | The kernel may have the older one of its lookup. A test of three appending nodes lost 1 of 300 records | Only a measured or loaded size counts as unchanged |
 | A hole is safe | A real append may have reserved it | An append's first piece requires a hole too, and takes a new range after a refusal |
 | A hole is the end | After another node's truncate, the kernel's size is in one | A size below the kernel's causes an inspection |
 | Write-behind can use it | The caller has returned before the refusal | That mode still inspects each write at the end |

@@ -45,8 +45,8 @@ def test_plain_reads_and_writes_are_not_inspected(start_store, tmp_path, mode):
         def open_file(path, flags):
             return stack.enter_context(open_descriptor(path, flags | os.O_CREAT))
 
-        new, old = open_file(local / "new", os.O_RDWR), open_file(local / "old", os.O_WRONLY)
         reader = open_file(local / "old", os.O_RDONLY)
+        new, old = open_file(local / "new", os.O_RDWR), open_file(local / "old", os.O_WRONLY)
         logs = [open_file(mount / "log", os.O_WRONLY | os.O_APPEND) for mount in (local, remote)]
         slabs = [open_file(mount / "slabs", os.O_WRONLY) for mount in (local, remote)]
         daemon_id = store.get_node(0)["pid"]

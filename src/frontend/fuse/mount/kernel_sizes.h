@@ -12,8 +12,9 @@ namespace mayfly {
 
 /// What is known of the kernel's size of a file without a measurement.
 struct KernelSize {
-  uint64_t minimum = 0;   ///< A call that begins now finds at least this size.
-  uint64_t expected = 0;  ///< Only a hint.
+  uint64_t minimum = 0;       ///< A call that begins now finds at least this size.
+  uint64_t expected = 0;      ///< Only a hint.
+  bool is_confirmed = false;  ///< `expected` derives from a size that the kernel has had.
   /// The server changes the size without the inode lock, so also during a call. This counts the
   /// beginnings and the ends of such changes.
   uint64_t serial = 0;
@@ -42,7 +43,7 @@ class KernelSizes {
     /// These precede the kernel's adoption of `size`.
     void announce_size(uint64_t size) {
       size_->minimum = std::min(size_->minimum, size);
-      if (size != size_->expected) mark_pending();
+      if (size != size_->expected || !size_->is_confirmed) mark_pending();
     }
     void announce_minimum(uint64_t size) {
       if (size > size_->minimum) mark_pending();
@@ -52,6 +53,7 @@ class KernelSizes {
     void confirm_size(uint64_t size) {
       announce_size(size);
       size_->expected = size;
+      size_->is_confirmed = true;
     }
     void confirm_minimum(uint64_t size) { size_->expected = std::max(size_->expected, size); }
 

@@ -218,13 +218,13 @@ Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
 
 Task<Status> FileOperations::release_file(fuse_file_info info) {
   const KernelFile file = files_.extract(info.fh).mapped();
+  if (write_calls_ != nullptr) write_calls_->remove_handle(file);
   co_await page_cache_.remove_file(file);
   // Stores may have followed the last FLUSH. No call waits for a RELEASE.
   if (writers_.has_writeback(file.handle)) {
     (co_await CurrentExecutor())
         .spawn(discard_status(file_system_.update_mounts(file.id, MountAction::kApplyChanges)));
   }
-  if (write_calls_ != nullptr) write_calls_->remove_handle(file);
   append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
                       append_modes_.lower_bound({info.fh + 1, 0}));
   const ThreadState holder_state = writers_.remove_handle(file.id, file.handle);

@@ -10,7 +10,12 @@ void WriteCalls::add_handle(KernelFile file, uint64_t size, bool is_emptied) {
   if (is_emptied) KernelSizes::Change(sizes_, file.id).confirm_size(0);
   if (!file.is_writable) return;
   const std::shared_ptr<KernelSize> kernel_size = sizes_.get_size(file.id);
-  if (handle_counts_[file.id]++ == 0 && !is_emptied) kernel_size->expected = size;
+  if (handle_counts_[file.id]++ == 0) {
+    // While a file is closed, the kernel takes its size from any reply.
+    kernel_size->minimum = 0;
+    kernel_size->expected = is_emptied ? 0 : size;
+    kernel_size->is_confirmed = is_emptied;
+  }
   handles_[file.handle] = {kernel_size, kernel_size->serial};
 }
 
@@ -247,7 +252,10 @@ Task<Result<uint64_t>> WriteCalls::measure_size(Write& write) {
   const uint64_t serial = size.serial;
   CO_ASSIGN_OR_RETURN(const KernelAttributes kernel,
                       co_await descriptors_.get_attributes(write.file.id));
-  if (size.is_unchanged_since(serial)) size.minimum = size.expected = kernel.size;
+  if (size.is_unchanged_since(serial)) {
+    size.minimum = size.expected = kernel.size;
+    size.is_confirmed = true;
+  }
   write.is_size_exact = size.is_unchanged_since(write.handle.size_serial);
   co_return kernel.size;
 }
