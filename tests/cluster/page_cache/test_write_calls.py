@@ -10,7 +10,7 @@ import pytest
 
 from support.client import Client
 from support.posix import (KERNEL_VERSION, MIB, RWF_NOAPPEND, expect_errno, make_unreadable,
-                           open_descriptor, run_in_parallel, run_io_uring_operation,
+                           map_file, open_descriptor, run_in_parallel, run_io_uring_operation,
                            transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX, wait_until
 
@@ -124,6 +124,25 @@ def test_appends_of_two_nodes_are_whole(paths, open_flags, buffer_size):
     run_in_parallel(append_records, [0, 1])
     lines = paths[2].read_bytes().splitlines(True)
     assert [len(lines), *map(lines.count, records)] == [200, 100, 100]
+
+
+@pytest.mark.parametrize("sync", ["O_DSYNC", "fsync", "fallocate"])
+def test_sync_of_the_node_with_the_turn_meets_a_waiting_append(paths, sync):
+    def append_records(rank):
+        flags = os.O_RDWR | (os.O_APPEND | os.O_DSYNC if (rank, sync) == (0, "O_DSYNC") else 0)
+        with open_descriptor(paths[rank], flags) as writer, map_file(paths[rank]) as mapping:
+            fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
+            for _ in range(50):
+                assert mapping[0] == ord("\n")
+                os.write(writer, b"%d" % rank * 299 + b"\n")
+                if sync == "fsync":
+                    os.fsync(writer)
+                elif sync == "fallocate":
+                    os.posix_fallocate(writer, 0, 1)
+
+    paths[0].write_bytes(b"\n")
+    run_in_parallel(append_records, [0, 1])
+    assert sorted(paths[2].read_bytes().split()) == [b"0" * 299] * 50 + [b"1" * 299] * 50
 
 
 def test_zeros_extend_a_cached_page_without_repetition(paths):

@@ -147,6 +147,7 @@ Task<Status> FileOperations::allocate_range(fuse_file_info info, pid_t thread, i
         {file.id, offset, offset + length});
   }
   if (allocation.keeps_size && !allocation.erases_data) co_return {};
+  if (write_calls_ != nullptr) write_calls_->end_call(file.id);
   co_await writers_.record_write(file.handle, thread);
   uint64_t end = offset + length;
   if (!allocation.keeps_size) {

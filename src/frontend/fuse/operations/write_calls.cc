@@ -228,6 +228,11 @@ auto WriteCalls::append_request(Write& write, bool allows_direct_short_count)
       co_return make_error(EIO, "another node has written into an append to file {}",
                            write.file.id);
   }
+  // The sync that follows can wait for a page of a node that waits for the turn.
+  if ((write.open_flags & O_DSYNC) != 0 && turns_.has_turn(write.file.id) &&
+      co_await inspect_call(write) && write.call && write.call->length == write.bytes.size()) {
+    turns_.end_call(write.file.id);
+  }
   if (offset) co_return StoredRange{*offset, write.bytes.size()};
   write.attempt.may_have_stored = !prefix || prefix->get_length() > 0;
   if (!prefix || prefix->get_length() == 0) co_return offset.get_error();
