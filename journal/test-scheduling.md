@@ -47,3 +47,56 @@ The first two were corrected after that run.
 At 34f9f7b, in a new clone with an empty ccache and the packages installed, the whole run took 727 s and 303
 minutes of CPU time. The three builds took 81, 278 and 123 s, and the cluster suites 274, 71 and 102 s. Lint
 ended last, 137 s after the last test.
+
+## From 31 minutes
+
+At a7073a0 the run took 31 minutes on 32 cores. All figures below are CPU time on samples, taken at a load of 50 to 110
+from other work, where a compiler needed about twice as long as on an idle machine.
+
+### Compilation
+
+Headers take 27 to 79% of a source's time (`-ftime-trace`, 13 sources). Five sources each, with TSan:
+
+| Option | `staging` | `fs_test` | |
+|---|---|---|---|
+| One by one | 32.3 s | 37.1 s | |
+| Precompiled standard, Abseil, fmt and GoogleTest headers | 22.6 s | 21.6 s | And 4 to 5 s and 30 MB for each target |
+| The same with the file system's headers | 20.5 s | 17.9 s | Their names can collide with a source's local ones |
+| **Unity build** | 19.6 s | 13.1 s | It also instantiates and optimizes each template once |
+
+CMake's own batches would fail on local names that several sources use, such as `kPollInterval`, and any new constant could break
+the build. `source_batches.py` separates such sources. With up to 12 in a batch, 741 translation units became 229, and the whole TSan
+build took 40 minutes; the release build with tests had taken 80. The limit is now 20, which was not measured by itself.
+
+- The first link failed: the fuzzers replace single members of the libraries, which a batch had merged with others.
+- `release`, `hooks` and `gcc` compile each source alone, so a missing include still fails, and the packages' code is unchanged.
+  A unity build with GCC would save about 15 minutes.
+
+clang-tidy was the largest item, since its matchers visit every declaration of every header. A precompiled header does not change that (reasoned).
+One by one, sources of `metadata` took 19 s each and tests of `fs` 21 s; in batches of 12, 3.7 and 6.7 s. A batch is a concatenation, because
+some checks ignore included files. A cache of results does nothing for a new machine, and was not built.
+
+### Cluster tests
+
+The first case of each of the 1,007 test functions ran on 10 cores, and all passed. Multiplied by the number of cases:
+
+| Tests | Cases | Sum of durations | CPU time of their subprocesses |
+|---|---|---|---|
+| Long | 251 | 6,490 s | 5,410 s |
+| Short | 2,068 | 3,220 s | 1,020 s |
+| Marked `sanitizer`, in the release build | 540 | 740 s | 410 s |
+
+So the long tests alone fill 16 workers for 400 s, which is also the time of the longest (387 s), and leave over half of the cores idle.
+All other tests, of all builds, now run beside them.
+
+| Option | Result |
+|---|---|
+| Separate cores for each class, with `taskset` | Reasoned: the main job and the storms use all cores for seconds, and would become slower than their limits assume |
+| One queue with more workers | Reasoned: longest first then starts 40 of the heaviest tests together |
+| A build beside the cluster tests | Reasoned: about a minute less, with no idle core left. See [the earlier failure](bugs/tests-starved-by-builds.md) |
+| **Two queues, and extra workers that wait for idle processors** | The long tests keep their 16 workers, and new tests need no annotation |
+
+xdist gives each worker two tests at the start. With the longest first, the worker of the longest test also held the 17th longest.
+The second round now consists of the shortest.
+
+A wrong guess: the sanitizers' suites were taken for a third of the cluster phase. The release suite is 13 times as long as their selection.

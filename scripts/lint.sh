@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs every formatter check, linter and type checker, and fails if any of them reports a finding.
+# Usage: scripts/lint.sh [TOOL]...    (default: all)
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
@@ -10,13 +11,18 @@ find_sources() {
 }
 
 run_clang_format() {
-  find_sources -name '*.cc' -o -name '*.h' | xargs -0 clang-format-19 --dry-run --Werror
+  find_sources -name '*.cc' -o -name '*.h' |
+    xargs -0 --max-args=50 --max-procs="$(nproc)" clang-format-19 --dry-run --Werror
 }
 
 run_clang_tidy() {
-  find_sources -name '*.cc' |
-    xargs -0 --max-args=1 --max-procs="$(get_job_count 1 2)" \
-      clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+  cmake --preset hooks -B build/lint --log-level=WARNING &&
+    find_sources -name '*.cc' | xargs -0 "$python" scripts/run_clang_tidy.py \
+      --build-directory build/lint --jobs "$(get_job_count 1 2)"
+}
+
+run_include_check() {
+  "$python" scripts/check_includes.py
 }
 
 run_flake8() {
@@ -33,10 +39,10 @@ run_shellcheck() {
 }
 
 scripts/install-dependencies.sh
-cmake --preset release --log-level=WARNING
+(($# > 0)) || set -- clang_format flake8 mypy shellcheck include_check clang_tidy
 
 failed_tools=()
-for tool in clang_format flake8 mypy shellcheck clang_tidy; do
+for tool in "$@"; do
   echo "Running $tool"
   "run_$tool" || failed_tools+=("$tool")
 done

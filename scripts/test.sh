@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds Mayfly and runs the linters and all tests.
 # Usage: scripts/test.sh [release|lint|asan|tsan|gcc]...    (default: all stages)
+#        scripts/test.sh repeat TEST...                     (see repeat-tests.sh)
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
+[[ ${1:-} != repeat ]] || exec scripts/repeat-tests.sh "${@:2}"
 for stage in "$@"; do
   if [[ ! $stage =~ ^(release|lint|asan|tsan|gcc)$ ]]; then
     echo "Unknown stage '$stage'. Usage: $0 [release|lint|asan|tsan|gcc]..." >&2
@@ -21,13 +23,16 @@ warn_of_low_disk_space() {
 
 warn_of_low_disk_space
 scripts/install-dependencies.sh
-scripts/unpack-scikit-image.sh
-scripts/create-conda-environments.sh
 rm -rf build/logs
 
-# Cluster tests depend on leases and timeouts, so they start after the steps that occupy all cores.
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=(release asan tsan gcc lint)
+if [[ " ${stages[*]} " == *" lint "* ]]; then
+  print_step "Running the quick linters"
+  scripts/lint.sh clang_format flake8 mypy shellcheck include_check
+fi
+
+# Cluster tests depend on leases and timeouts, so they start after the steps that occupy all cores.
 has_failed=false
 for phase in compute cluster; do
   [[ $phase != cluster ]] || warn_of_low_disk_space
@@ -40,8 +45,8 @@ if $has_failed; then
   print_step "Failed: $(sort --unique build/logs/failed | paste --serial --delimiters=' ')"
   exit 1
 fi
-# The unit tests that a sanitizer build skips run in the release build.
-if skips=$(grep --recursive --no-filename --exclude='?san-unit.log' \
+# The unit tests that a sanitizer build skips run in the build with hooks.
+if skips=$(grep --recursive --no-filename --include='*.log' --exclude='?san-unit.log' \
   --extended-regexp '^SKIPPED|\(Skipped\)$' build/logs); then
   print_step "Incomplete: nothing failed in ${*:-all stages}, but these tests did not run:"
   sort --unique <<<"$skips"

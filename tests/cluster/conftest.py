@@ -12,32 +12,23 @@ import pytest
 from support.disk_space import empty_directory, wait_for_disk_space
 from support.manual_daemons import ManualDaemons
 from support.ports import reserve_port
+from support.scheduling import is_long_test, order_tests, wait_for_idle_processors
 from support.slurm import IsolatedSlurmCluster
 from support.store import Store
-
-# Parts of the ids of the longest tests, by decreasing duration.
-LONG_TESTS = [
-    "million_entries",
-    "@",  # The members of an `xdist_group` run one after another.
-    "main_job",
-    "test_faults",
-    "tomography",
-    "TestNodeFault",
-    "promises",
-    "test_mount_on_an_old_kernel",
-    "test_storms",
-    "test_differential",
-]
 
 TIMEOUT_GRACE_SECONDS = 120
 HAS_FAILED = pytest.StashKey[bool]()
 TEMPORARY_DIRECTORY = pytest.StashKey[Path]()
 
 
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(items):
-    """Starts the longest tests first, so that the workers finish at about the same time."""
-    items.sort(key=lambda item: [part not in item.nodeid for part in LONG_TESTS])
+@pytest.hookimpl(hookwrapper=True)
+def pytest_collection_modifyitems(config, items):
+    """Marks the long tests before `-m` selects, and then orders the selected ones."""
+    for item in filter(is_long_test, items):
+        item.add_marker("long")
+    yield
+    if hasattr(config, "workerinput"):
+        items[:] = order_tests(items, config.workerinput["workercount"])
 
 
 def pytest_timeout_set_timer(settings):
@@ -54,6 +45,8 @@ def pytest_timeout_cancel_timer():
 def pytest_runtest_protocol(item):
     """Runs before the test's timeout starts. Each xdist worker has a subdirectory of the run's."""
     is_worker = hasattr(item.config, "workerinput")
+    if is_worker:
+        wait_for_idle_processors(item.config.workerinput["workerid"])
     with (wait_for_disk_space(Path(item.config.option.basetemp).parent) if is_worker
           else contextlib.nullcontext()):
         yield
@@ -66,6 +59,9 @@ def pytest_runtest_makereport(item, call):
     if call.when != "call" and call.excinfo and hasattr(report, "wasxfail"):
         report.outcome = "failed"
         del report.wasxfail
+    if report.failed:
+        report.sections.append(("Load average", Path("/proc/loadavg").read_text()))
+        item.user_properties.append(("load_average", os.getloadavg()[0]))
     item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
     if call.when == "setup" and "tmp_path" in item.funcargs:
         item.stash[TEMPORARY_DIRECTORY] = item.funcargs["tmp_path"]
