@@ -44,17 +44,19 @@ Status check_system_call(int64_t return_value, std::string_view call, const std:
   return make_system_error(code, fmt::format("{} {}", call, path));
 }
 
-CheckedFile::CheckedFile(FileDescriptor descriptor, std::string path, const FileSpec& spec)
+CheckedFile::CheckedFile(FileDescriptor descriptor, std::string path, uint64_t expected_size,
+                         Content content)
     : descriptor_(std::move(descriptor)),
       path_(std::move(path)),
-      expected_size_(spec.size),
-      content_(spec.seed, spec.path) {}
+      expected_size_(expected_size),
+      content_(content) {}
 
 Result<CheckedFile> CheckedFile::open(const std::string& root, const FileSpec& spec, int flags) {
   std::string path = join_path(root, spec.path);
   FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, 0666));
   RETURN_IF_ERROR(check_system_call(descriptor.get(), "open", path));
-  return CheckedFile(std::move(descriptor), std::move(path), spec);
+  return CheckedFile(std::move(descriptor), std::move(path), spec.size,
+                     Content(spec.seed, spec.path));
 }
 
 Status CheckedFile::write_range(uint64_t offset, size_t length) {
@@ -75,8 +77,10 @@ Status CheckedFile::copy_range(CheckedFile& source, uint64_t offset, size_t leng
 
 Status CheckedFile::write_buffer(uint64_t offset, std::span<const std::byte> data) {
   for (size_t position = 0; position < data.size();) {
-    const ssize_t count = ::pwrite(descriptor_.get(), &data[position], data.size() - position,
-                                   static_cast<off_t>(offset + position));
+    const size_t length = data.size() - position;
+    const ssize_t count = uses_file_offset_ ? ::write(descriptor_.get(), &data[position], length)
+                                            : ::pwrite(descriptor_.get(), &data[position], length,
+                                                       static_cast<off_t>(offset + position));
     RETURN_IF_ERROR(check_system_call(count, "write", path_));
     position += count;
   }
@@ -85,8 +89,10 @@ Status CheckedFile::write_buffer(uint64_t offset, std::span<const std::byte> dat
 
 Status CheckedFile::read_buffer(uint64_t offset, std::span<std::byte> data) {
   for (size_t position = 0; position < data.size();) {
-    const ssize_t count = ::pread(descriptor_.get(), &data[position], data.size() - position,
-                                  static_cast<off_t>(offset + position));
+    const size_t length = data.size() - position;
+    const ssize_t count = uses_file_offset_ ? ::read(descriptor_.get(), &data[position], length)
+                                            : ::pread(descriptor_.get(), &data[position], length,
+                                                      static_cast<off_t>(offset + position));
     RETURN_IF_ERROR(check_system_call(count, "read", path_));
     if (count == 0) {
       return make_error(EBADMSG, "{}: end of file at offset {}, expected {} bytes", path_,
@@ -94,6 +100,22 @@ Status CheckedFile::read_buffer(uint64_t offset, std::span<std::byte> data) {
     }
     position += count;
   }
+  return check_bytes(offset, data);
+}
+
+Status CheckedFile::seek(uint64_t offset, int whence) {
+  uses_file_offset_ = true;
+  return check_system_call(::lseek(descriptor_.get(), static_cast<off_t>(offset), whence), "lseek",
+                           path_);
+}
+
+Result<CheckedFile> CheckedFile::duplicate() const {
+  FileDescriptor descriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
+  RETURN_IF_ERROR(check_system_call(descriptor.get(), "dup", path_));
+  return CheckedFile(std::move(descriptor), path_, expected_size_, content_);
+}
+
+Status CheckedFile::check_bytes(uint64_t offset, std::span<const std::byte> data) const {
   if (const Status status = content_.check_bytes(offset, data); !status) {
     return make_error(status.get_code(), "{}: {}", path_, status.get_error().message);
   }

@@ -32,6 +32,15 @@ class CheckedFile {
   Status read_range(uint64_t offset, size_t length);
   Status copy_range(CheckedFile& source, uint64_t offset, size_t length);
 
+  /// Calls lseek(2). Later transfers use read(2) and write(2) in place of pread(2) and pwrite(2),
+  /// so their `offset` must be the file offset.
+  Status seek(uint64_t offset, int whence);
+  Result<CheckedFile> duplicate() const;
+  int get_descriptor() const { return descriptor_.get(); }
+
+  /// Checks that `data` is the content at `offset`.
+  Status check_bytes(uint64_t offset, std::span<const std::byte> data) const;
+
   /// Compares the size from fstat(2) with that of the `FileSpec`.
   Status check_size() const;
   Status evict_from_page_cache();
@@ -39,7 +48,7 @@ class CheckedFile {
   Status close();
 
  private:
-  CheckedFile(FileDescriptor descriptor, std::string path, const FileSpec& spec);
+  CheckedFile(FileDescriptor descriptor, std::string path, uint64_t expected_size, Content content);
 
   Status write_buffer(uint64_t offset, std::span<const std::byte> data);
   Status read_buffer(uint64_t offset, std::span<std::byte> data);
@@ -48,6 +57,7 @@ class CheckedFile {
   std::string path_;
   uint64_t expected_size_;
   Content content_;
+  bool uses_file_offset_ = false;
 };
 
 enum class SyncMode : uint8_t { kNone, kFsync };

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/applications.h"
 #include "bench/environment.h"
 #include "bench/group.h"
 #include "bench/main_job.h"
@@ -22,6 +23,7 @@ constexpr int64_t kMaxTimeoutSeconds = 1'000'000;
 struct Arguments {
   MainJobOptions main_job;
   OperationsOptions operations;
+  ApplicationsOptions applications;
   GroupOptions group;
   std::optional<uint64_t> process_count;
   std::optional<uint64_t> group_count;
@@ -154,6 +156,20 @@ void add_operations_options(CLI::App& command, OperationsOptions& options) {
                    "Slab reads of each rank from the cached file");
 }
 
+void add_applications_options(CLI::App& command, ApplicationsOptions& options) {
+  command.add_option("--seed", options.seed, "Seed of all names, orders and contents")
+      ->capture_default_str();
+  command.add_option("--suites", options.suites, "Comma-separated suites (default: all)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember(get_application_suite_names()));
+  add_count_option(command, "--projections", options.projection_count, "Number of projections");
+  add_size_option(command, "--projection-size", options.projection_size, "Size of a projection");
+  add_count_option(command, "--passes", options.pass_count,
+                   "Slabs of each rank in each projection");
+  add_count_option(command, "--tree-files", options.tree_file_count, "Small files of each rank");
+}
+
 /// Applies the defaults that come from the environment, and checks the options against each other.
 Result<GroupOptions> resolve_group_options(const Arguments& arguments) {
   GroupOptions group = arguments.group;
@@ -225,6 +241,13 @@ int run_command_line(int argument_count, char** argument_values) {
   add_operations_options(operations, arguments.operations);
   operations.callback(
       [&] { status = run_workload(make_operations_workload(arguments.operations), arguments); });
+
+  CLI::App& applications = add_store_command(
+      app, "applications", "Make the system calls of tifffile, dxchange and h5py", arguments);
+  add_applications_options(applications, arguments.applications);
+  applications.callback([&] {
+    status = run_workload(make_applications_workload(arguments.applications), arguments);
+  });
 
   try {
     app.parse(argument_count, argument_values);

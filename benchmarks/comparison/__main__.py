@@ -6,20 +6,22 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Iterator
 
+from .applications import SUITES
 from .hardware import measure_disk, measure_tcp
-from .measurement import MAYFLY_SYSTEMS, measure_system
+from .measurement import CACHED_MODE_VARIABLE, MAYFLY_SYSTEMS, measure_system
 from .peers import PEERS
 from .settings import RANKS_PER_NODE, Metrics, Settings
 from .table import print_table
 
 SYSTEMS = (*MAYFLY_SYSTEMS, *PEERS)
-WORKLOADS = ("hardware", "first-write", "operations", "main-job", "main-job-3x")
+WORKLOADS = ("hardware", "first-write", "operations", "main-job", "main-job-3x", "applications")
 NOT_APPLICABLE = {("first-write", "mayfly-killed"), ("operations", "mayfly-killed"),
-                  ("main-job-3x", "tmpfs")}
+                  ("main-job-3x", "tmpfs"), ("applications", "mayfly-killed")}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,7 +35,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--bin-dir", type=Path, default=Path("build/release/bin"))
     parser.add_argument("--disk-dir", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--archive-dir", type=Path, default=Path("/dev/shm"))
-    return parser.parse_args()
+    parser.add_argument("--other-mayfly", type=lambda path: Path(path).resolve(), metavar="PATH",
+                        help="another build's executable, measured as the system mayfly-other")
+    parser.add_argument("--processes-per-node", type=int, default=RANKS_PER_NODE)
+    parser.add_argument("--round-trip-ms", type=float, default=0, help="added to the network")
+    parser.add_argument("--cached-mode", action="store_true",
+                        help="Mayfly's mode for older kernels; needs --bin-dir build/hooks/bin")
+    arguments = parser.parse_args()
+    executables = [arguments.bin_dir / "mayfly"]
+    if arguments.other_mayfly:
+        arguments.systems = ["mayfly-other", *arguments.systems]
+        executables.append(arguments.other_mayfly)
+    for path in executables:
+        if arguments.cached_mode and CACHED_MODE_VARIABLE.encode() not in path.read_bytes():
+            parser.error(f"--cached-mode needs a build with MAYFLY_TEST_HOOKS, unlike {path}")
+    return arguments
 
 
 def run_archive_command(name: str, settings: Settings) -> None:
@@ -41,7 +57,19 @@ def run_archive_command(name: str, settings: Settings) -> None:
                     *settings.get_dataset_options()], capture_output=True, check=True)
 
 
+def measure_applications(settings: Settings) -> Metrics:
+    """Each suite gets a new store."""
+    metrics: Metrics = {}
+    for suite in SUITES:
+        with TemporaryDirectory(dir=settings.scratch_directory) as scratch:
+            metrics |= measure_system(replace(settings, workload=suite,
+                                              scratch_directory=Path(scratch)))
+    return metrics
+
+
 def measure_checked(settings: Settings) -> Metrics:
+    if settings.workload == "applications":
+        return measure_applications(settings)
     if not settings.uses_archive:
         return measure_system(settings)
     shutil.rmtree(settings.archive_directory / "results", ignore_errors=True)
@@ -67,7 +95,9 @@ def run_round(arguments: argparse.Namespace, workload: str,
             with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
                 settings = Settings(system, workload, arguments.nodes, arguments.projections, seed,
                                     arguments.bin_dir.resolve(), Path(scratch).resolve(),
-                                    Path(archive).resolve())
+                                    Path(archive).resolve(), arguments.other_mayfly,
+                                    arguments.processes_per_node, arguments.round_trip_ms,
+                                    arguments.cached_mode)
                 try:
                     yield system, measure_checked(settings)
                 except subprocess.CalledProcessError as error:
@@ -85,7 +115,7 @@ def main() -> int:
             for system, metrics in run_round(arguments, workload, arguments.seed + repeat):
                 runs[system].append(metrics)
                 has_failed |= not metrics
-        print_table(workload, runs)
+        print_table(f"{workload}, s" if workload == "applications" else workload, runs)
     return int(has_failed)
 
 

@@ -12,11 +12,14 @@ from typing import Any
 
 from tools.fault_cluster.cgroup import MemoryCgroup
 
+from .applications import SUITES, get_suite_metrics, make_suite_command
+from .network_delay import start_network_delay
 from .peers import PEERS, run_command
 from .settings import MEAN_PROJECTION_BYTES, MIB, Metrics, Settings
 
 # mayfly-killed loses a daemon midway through the main job; mayfly-fuse has no preload library.
 MAYFLY_SYSTEMS = ("mayfly", "mayfly-killed", "mayfly-fuse")
+CACHED_MODE_VARIABLE = "MAYFLY_TEST_CACHED_MODE"
 RUN_TIMEOUT_SECONDS = 1800
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 KILL_LAST_NODE = "import json, os, sys; os.kill(json.load(sys.stdin)['nodes'][-1]['pid'], 9)"
@@ -27,15 +30,18 @@ FIRST_WRITE_SCRIPT = 'echo data > "${1:-$MAYFLY_ROOT}/first" && date +%s.%N'
 
 def make_bench_command(settings: Settings) -> list[object]:
     bench = settings.binary_directory / "mayfly-bench"
+    options = ["--json", f"--processes={settings.processes_per_node * settings.node_count}"]
+    if settings.workload in SUITES:
+        return make_suite_command(settings)
     if settings.workload == "operations":
-        return [bench, "operations", "--json", f"--seed={settings.seed}"]
+        return [bench, "operations", *options, f"--seed={settings.seed}"]
     if settings.workload == "first-write":
         return ["sh", "-c", FIRST_WRITE_SCRIPT, "sh"]
-    return [bench, "run", "--json", *settings.get_dataset_options()]
+    return [bench, "run", *options, *settings.get_dataset_options()]
 
 
 def make_mayfly_command(settings: Settings) -> list[object]:
-    mayfly = settings.binary_directory / "mayfly"
+    mayfly = settings.mayfly
     scratch, archive = settings.scratch_directory, settings.archive_directory
     disk_bytes = 2 * settings.node_data_bytes if settings.uses_disk else 0
     store = [mayfly, "run", "--launcher=local", f"--nodes={settings.node_count}",
@@ -52,6 +58,8 @@ def make_mayfly_command(settings: Settings) -> list[object]:
         kill = shlex.join([sys.executable, "-c", KILL_LAST_NODE])
         bench += ["--tolerate-node-loss", "--midpoint-phase=write-intermediates",
                   f"--midpoint-command={status} | {kill}"]
+    if settings.uses_cached_mode:
+        store = ["env", f"{CACHED_MODE_VARIABLE}=1", *store]
     return [*store, "--", *bench]
 
 
@@ -66,6 +74,8 @@ def start_peer(settings: Settings) -> list[object]:
 
 def run_in_namespaces(settings: Settings) -> int:
     run_command("ip", "link", "set", "lo", "up")
+    if settings.round_trip_ms > 0:
+        start_network_delay(settings.round_trip_ms / 1000)
     if settings.workload == "first-write":
         print(time.time(), flush=True)
     is_peer = settings.system in PEERS
@@ -103,6 +113,8 @@ def measure_system(settings: Settings) -> Metrics:
         launch_time, write_time = map(float, output.split())
         return {"launch to first write, ms": 1000 * (write_time - launch_time)}
     phases = json.loads(output)["phases"]
+    if settings.workload in SUITES:
+        return get_suite_metrics(settings.workload, phases)
     if settings.workload == "operations":
         return get_rate_metrics(phases)
     return {"launch to teardown, s": seconds,

@@ -21,6 +21,15 @@ class Settings:
     binary_directory: Path
     scratch_directory: Path
     archive_directory: Path
+    other_mayfly: Path | None = None  # The executable of the system `mayfly-other`.
+    processes_per_node: int = RANKS_PER_NODE
+    round_trip_ms: float = 0
+    uses_cached_mode: bool = False
+
+    @property
+    def mayfly(self) -> Path:
+        other_mayfly = self.other_mayfly if self.system == "mayfly-other" else None
+        return other_mayfly or self.binary_directory / "mayfly"
 
     @property
     def uses_archive(self) -> bool:
@@ -34,7 +43,8 @@ class Settings:
     def node_data_bytes(self) -> int:
         """The main job's peak of stored data for each node, counting both copies."""
         input_bytes = self.projection_count * MEAN_PROJECTION_BYTES
-        return 7 * input_bytes // self.node_count + 4 * RANKS_PER_NODE * CHECKPOINT_BYTES
+        checkpoint_bytes = 4 * self.processes_per_node * CHECKPOINT_BYTES
+        return 7 * input_bytes // self.node_count + checkpoint_bytes
 
     @property
     def node_memory_bytes(self) -> int:

@@ -1,11 +1,14 @@
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include <gmock/gmock.h>
 
+#include "bench/applications.h"
 #include "bench/main_job.h"
 #include "bench/operations.h"
 #include "bench/phases.h"
+#include "bench/scans.h"
 #include "bench/worker.h"
 
 namespace mayfly::bench {
@@ -188,6 +191,49 @@ TEST_F(WorkloadTest, CheckDetectsExtraFileAndExtraByte) {
   EXPECT_THAT(run_phase(find_phase(check, "read-results"), root).error, HasSubstr("found 100001"));
   EXPECT_THAT(run_phase(find_phase(check, "list-results"), root).error,
               HasSubstr("expected 4 entries, found 5"));
+}
+
+Workload make_small_applications_workload() {
+  return make_applications_workload(
+      {.projection_count = 8, .projection_size = 100'000, .tree_file_count = 30});
+}
+
+TEST_F(WorkloadTest, EveryReadOfTheApplicationsDetectsWrongBytes) {
+  const Workload workload = make_small_applications_workload();
+  run_workload(workload, root);
+  EXPECT_EQ(statistics["map-slabs"].operation_count, kRankCount * 8 * 2);
+
+  // The headers stay intact, so that only the check of a slab can fail.
+  for (const auto& entry : fs::recursive_directory_iterator(root)) {
+    if (!entry.is_regular_file()) continue;
+    const uint64_t size = entry.file_size();
+    fs::resize_file(entry, std::min(size, 4 * kKiB));
+    fs::resize_file(entry, size);
+  }
+  for (const Phase& phase : workload.phases) {
+    if (!phase.name.starts_with("read-") && !phase.name.starts_with("map-")) continue;
+    EXPECT_THAT(run_phase(phase, root).error, HasSubstr("wrong byte")) << phase.name;
+  }
+}
+
+TEST_F(WorkloadTest, TreeWalkDetectsExtraAndMissingEntries) {
+  const Workload workload = make_small_applications_workload();
+  run_workload(workload, root);
+  std::ofstream(root / "tree/rank0/part-1/extra") << "data";
+  fs::remove_all(root / "tree/rank1/part-2");
+  EXPECT_THAT(run_phase(find_phase(workload, "walk-tree"), root).error,
+              AllOf(HasSubstr("extra: unexpected entry"), HasSubstr("part-2: missing")));
+}
+
+TEST(ScansTest, EveryOrderReadsEachProjectionOnce) {
+  const Scans scans = {.directory = "raw", .projections_per_scan = 7};
+  std::set<std::string> paths;
+  for (uint64_t position = 0; position < scans.get_projection_count(); ++position) {
+    const uint64_t index = scans.get_index_at({2, kRankCount}, position);
+    ASSERT_LT(index, scans.get_projection_count());
+    paths.insert(scans.get_projection(index).path);
+  }
+  EXPECT_EQ(paths.size(), scans.get_projection_count());
 }
 
 }  // namespace
