@@ -156,10 +156,11 @@ def test_man_page_has_every_subcommand_and_option(moved_prefix):
     mayfly = moved_prefix / "bin/mayfly"
     subcommands = re.findall(r"^  (\w\S*)", run_command(mayfly, "--help"), flags=re.MULTILINE)
     assert "run" in subcommands and list(sections) == subcommands
-    option_pattern = re.compile(r"^ +((?:-[^h],)?--[\w-]+)", flags=re.MULTILINE)
+    # A line of a description, which is indented further, may also start with an option's name.
+    option_pattern = re.compile(r"^ {1,7}((?:-[^h],)?--[\w-]+)", flags=re.MULTILINE)
     for name, section in sections.items():
         help_text = run_command(mayfly, name, "--help")
-        assert option_pattern.findall(section) == option_pattern.findall(help_text)
+        assert option_pattern.findall(section) == option_pattern.findall(help_text) != []
 
 
 @pytest.mark.parametrize(
