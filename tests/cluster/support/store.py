@@ -8,6 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+from .posix import KERNEL_VERSION
 from .system import (BIN_DIRECTORY, find_bin_directory_with_hooks, find_mounts, find_processes,
                      signal_processes, wait_until)
 
@@ -58,7 +59,9 @@ class Store:
 
     def spawn_cli(self, subcommand, *arguments, command_prefix=(), **popen_options):
         """Starts `mayfly subcommand`, with its output in pipes."""
-        needs_hooks = "MAYFLY_TEST_CACHED_MODE" in {*os.environ, *self.environment}
+        # An older kernel has only the cached mode.
+        needs_hooks = (KERNEL_VERSION >= (6, 6)
+                       and "MAYFLY_TEST_CACHED_MODE" in {*os.environ, *self.environment})
         directory = find_bin_directory_with_hooks(BIN_DIRECTORY) if needs_hooks else BIN_DIRECTORY
         command = [directory / "mayfly", subcommand, "--state-dir", self.state_directory]
         # pytest may run under the preload library, which conflicts with a sanitizer's runtime.
