@@ -30,5 +30,6 @@ has the longer separator gets a second one in front, so it too is staged out unc
 - **A link that dangles in the archive** stays as it is: the job may create its target in the store.
 - **Checkpoints** are saved and restored verbatim. Their relative links were made in the store, and a file of the same name
   beside the checkpoint's directory must not capture them.
-- **`--files-from`** is not considered. A node sees only its directory's part of the list, and `--retry` uses the same mechanism
-  for trees whose other files are already in the store.
+- **`--files-from`.** A node sees only its directory's part of the list, so the job carries a copy of up to 16 KiB. With a longer
+  list every relative link leads to the archive, which gives the right bytes. `--retry` selects paths in the same way, but the
+  other files are then in the store, so its links are treated as in a whole tree.

@@ -11,10 +11,32 @@ namespace {
 
 /// An overlapped stage-in stores them with each pending directory.
 constexpr size_t kMaxCompleteTreeCount = 16;
+/// Every call of a job carries the list.
+constexpr size_t kMaxFileListBytes = 16 * kKiB;
 constexpr int kMaxSymlinkCount = 40;  ///< That of Linux, for the resolution of one path.
 
 bool is_dangling(int code) {
   return code == ENOENT || code == ENOTDIR || code == ELOOP || code == ENAMETOOLONG;
+}
+
+std::vector<std::string> get_listed_paths(const PathSelection& file_list) {
+  std::vector<std::string> paths;
+  size_t byte_count = 0;
+  for (const std::vector<std::string>& part : file_list.split_into_parts()) {
+    for (const std::string& path : part) {
+      byte_count += path.size() + sizeof(uint64_t);
+      if (byte_count > kMaxFileListBytes) return {};
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+bool is_unlisted(const InputLayout& layout, const std::string& path) {
+  return layout.listed_paths &&
+         std::ranges::none_of(*layout.listed_paths, [&](const std::string& listed) {
+           return is_path_within(path, listed) || is_path_within(listed, path);
+         });
 }
 
 /// Returns whether the resolution of the relative `target` in `directory` passes through a path
@@ -22,7 +44,8 @@ bool is_dangling(int code) {
 Result<bool> leaves_staged_tree(Archive& archive, const InputLayout& layout,
                                 const PathFilter& filter, std::string directory,
                                 const std::string& target) {
-  const bool may_exclude = !layout.has_shared_destination && !filter.is_empty();
+  const bool may_exclude =
+      !layout.has_shared_destination && (!filter.is_empty() || layout.listed_paths);
   std::deque<std::string> names;
   const auto prepend_names = [&](const std::string& path) {
     const std::vector<std::string> components = split_path(path);
@@ -44,6 +67,7 @@ Result<bool> leaves_staged_tree(Archive& archive, const InputLayout& layout,
     if (is_dangling(entry.get_code()) || entry.get_code() == EACCES) return false;
     RETURN_IF_ERROR(entry);
     if (may_exclude && filter.is_excluded(path, entry->type == EntryType::kDirectory)) return true;
+    if (is_unlisted(layout, path)) return true;
     if (entry->type != EntryType::kSymlink || names.empty()) {
       directory = path;
       continue;
@@ -80,16 +104,18 @@ bool leads_to_staged_copy(Archive& archive, const InputLayout& layout, const std
 
 }  // namespace
 
-void assign_input_layouts(std::vector<Transfer>& transfers) {
+void assign_input_layouts(std::vector<Transfer>& transfers, const PathSelection* file_list) {
   for (Transfer& transfer : transfers) {
     // A restore gives back the links that COMMAND has made, whose targets are paths in the store.
     if (transfer.direction != Direction::kStageIn || transfer.is_checkpoint) continue;
     InputLayout layout{.tree = {transfer.archive_directory, transfer.store_path}};
+    if (file_list != nullptr) layout.listed_paths = get_listed_paths(*file_list);
     for (const Transfer& input : transfers) {
       if (input.direction != Direction::kStageIn) continue;
       layout.has_shared_destination |=
           &input != &transfer && are_paths_nested(input.store_path, transfer.store_path);
-      if (input.filter.rules.empty() && layout.complete_trees.size() < kMaxCompleteTreeCount)
+      if (input.filter.rules.empty() && file_list == nullptr &&
+          layout.complete_trees.size() < kMaxCompleteTreeCount)
         layout.complete_trees.push_back({input.archive_directory, input.store_path});
     }
     transfer.input_layout = std::move(layout);

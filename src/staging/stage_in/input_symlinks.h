@@ -1,12 +1,15 @@
 #pragma once
 
 #include "staging/archive/archive.h"
+#include "staging/transfer/path_selection.h"
 #include "staging/transfer/transfer.h"
 
 namespace mayfly::staging {
 
-/// Sets `Transfer::input_layout` of the normalized stage-ins among `transfers`.
-void assign_input_layouts(std::vector<Transfer>& transfers);
+/// Sets `Transfer::input_layout` of the normalized stage-ins among `transfers`. `file_list` is
+/// the value of `--files-from`, or null.
+void assign_input_layouts(std::vector<Transfer>& transfers,
+                          const PathSelection* file_list = nullptr);
 
 /// Returns the store's target for the symlink at `path`, which is relative to the staged directory
 /// and has `target` in the archive. If `target` exists in the archive, but would not lead to a copy

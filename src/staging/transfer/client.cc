@@ -155,8 +155,8 @@ ClientRuntime make_system_client_runtime() {
 Status run_transfers(const DaemonConnector& connector, std::vector<Transfer> transfers,
                      const StagingClientOptions& options) {
   RETURN_IF_ERROR(normalize_transfers(transfers));
-  staging::assign_input_layouts(transfers);
   ASSIGN_OR_RETURN(const PathSelection selection, select_paths(transfers, options));
+  staging::assign_input_layouts(transfers, options.file_list_path ? &selection : nullptr);
   // The store may be about to end, so the files are copied even if the report cannot be written.
   if (const Status status = check_report_paths(options.report_paths); !status) {
     std::fprintf(options.output, "warning: %s\n", status.get_error().to_string().c_str());

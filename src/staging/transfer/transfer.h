@@ -30,6 +30,8 @@ struct InputLayout {
   StagedTree tree;
   std::vector<StagedTree> complete_trees;  ///< The command's stage-ins that have no filter rules.
   bool has_shared_destination = false;  ///< Another stage-in may supply what the filter excludes.
+  /// Those of `--files-from`. Empty if they are too many, so that no path counts as copied.
+  std::optional<std::vector<std::string>> listed_paths;
 };
 
 /// Makes a stage-out record the files that it publishes in `directory`, which is or lies within the

@@ -103,6 +103,20 @@ def test_stage_in_command_reports_the_target_in_the_archive(store, archive, tmp_
     store.run_cli("verify", tmp_path / "report")
 
 
+@pytest.mark.parametrize("filler_count", [0, 100])
+def test_symlink_to_an_unlisted_file_resolves(store, archive, tmp_path, filler_count):
+    create_symlinks(archive / "raw", {"to_unlisted": "scan/deep/flat", "to_listed": "dark"})
+    fillers = {f"{index:0200}": b"" for index in range(filler_count)}
+    write_contents(archive / "raw", fillers)
+    (tmp_path / "list").write_text("\n".join(["to_unlisted", "to_listed", "dark", *fillers]))
+    store.start(2)
+    store.run_cli("stage-in", archive / "raw", "/raw", "--files-from", tmp_path / "list")
+    directory = store.mounts[1] / "raw"
+    assert (directory / "to_unlisted").read_text() == "flat\n"
+    assert (directory / "to_listed").read_text() == "dark\n"
+    assert (os.readlink(directory / "to_listed") == "dark") == (filler_count == 0)
+
+
 def test_restored_symlinks_lead_where_they_did(store, archive):
     create_symlinks(archive, {"raw/link": "../detector/frames"})
     options = ["--stage-in", archive / "raw", "/raw", "--checkpoint", "/jobs/state",
