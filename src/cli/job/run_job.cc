@@ -77,12 +77,7 @@ class Job {
     }
     const Status stage_in_status = staging_.stage_in();
     if (const int number = signals_.take_signal()) return get_signal_exit_code(number);
-    if (!stage_in_status) {
-      sampler_.take_final_sample();
-      const bool is_refused = stage_in_status.get_code() == kSuppliesCheckpointFiles;
-      return report_failure(summary_, stage_in_status.get_error(),
-                            is_refused ? kExitUsage : kExitStageInFailed);
-    }
+    if (!stage_in_status) return report_stage_in_failure(stage_in_status.get_error());
 
     export_variables();
     if (const Status status = staging_.prepare_stage_out(); !status) {
@@ -124,6 +119,22 @@ class Job {
           get_signal_exit_code(SIGTERM));
     }
     return conclude_job(exit_code, stage_out_status);
+  }
+
+  int report_stage_in_failure(const Error& error) {
+    // `mayfly down` removes the store's record after the daemons have ended.
+    constexpr Duration kRecordRemovalTimeout = 2s;
+    const auto is_torn_down = [this] {
+      return !is_store_recorded(store_, monitor_, arguments_.get_state_directory());
+    };
+    if (sampler_.take_final_sample().state == StoreState::kUnavailable &&
+        poll_until(is_torn_down, kRecordRemovalTimeout)) {
+      summary_.timeline.discard_teardown_events();
+      return report_failure(summary_, {ECANCELED, "the store was torn down during the stage-in"},
+                            kExitStageInFailed);
+    }
+    const bool is_refused = error.code == kSuppliesCheckpointFiles;
+    return report_failure(summary_, error, is_refused ? kExitUsage : kExitStageInFailed);
   }
 
   int report_lost_ownership(const JobOwnership& ownership) {

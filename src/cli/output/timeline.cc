@@ -32,6 +32,13 @@ void Timeline::add_status(Duration time, const StoreStatus& status) {
   }
   add_node_events(time, status);
   add_store_event(time, status.state);
+  if (status.state != StoreState::kUnavailable) available_event_count_ = events_.size();
+}
+
+void Timeline::discard_teardown_events() {
+  for (; events_.size() > available_event_count_; events_.pop_back()) {
+    if (events_.back().is_fault()) --fault_count_;
+  }
 }
 
 TimelineSample Timeline::merge_all_samples() const {

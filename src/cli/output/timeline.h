@@ -46,6 +46,9 @@ class Timeline {
   /// `time` counts from the start of the job, and must increase.
   void add_status(Duration time, const StoreStatus& status);
 
+  /// Removes the events since the store was last available, because a teardown has caused them.
+  void discard_teardown_events();
+
   const std::vector<TimelineSample>& get_samples() const { return samples_; }
   const std::vector<TimelineEvent>& get_events() const { return events_; }
   uint64_t get_omitted_event_count() const { return omitted_event_count_; }
@@ -69,6 +72,7 @@ class Timeline {
   Duration resolution_ = 1ms;  ///< At most one sample lies in each multiple of it.
   std::vector<TimelineSample> samples_;
   std::vector<TimelineEvent> events_;
+  size_t available_event_count_ = 0;  ///< The size of `events_` when the store was last available.
   uint64_t omitted_event_count_ = 0;
   uint64_t fault_count_ = 0;
   std::vector<NodeHistory> nodes_;  ///< Indexed by rank.
