@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "staging/archive/change_time.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/transfer/paths.h"
 #include "staging/transfer/progress.h"
@@ -24,7 +25,8 @@ Result<FileState> check_file(Archive& archive, const std::string& path, const Ar
   if (entry->size != copy.size || entry->type == EntryType::kDirectory) return FileState::kChanged;
   const bool has_same_mtime = entry->preserved.mtime_ns == copy.mtime_ns;
   if (!copy.checksum) return has_same_mtime ? FileState::kIntact : FileState::kChanged;
-  if (has_same_mtime && copy.size > max_read_size && entry->ctime_ns <= commit_time_ns) {
+  if (has_same_mtime && copy.size > max_read_size &&
+      is_ctime_not_after(entry->ctime_ns, commit_time_ns)) {
     return FileState::kIntact;
   }
   const Result<uint64_t> checksum = read_checksum(archive, path, *entry);

@@ -100,6 +100,17 @@ def test_recovery_notices_a_rewrite_within_the_second(store, archive):
     assert not (archive / "volume").exists()
 
 
+def test_restart_notices_a_rewrite_within_the_second_of_the_commit(store, archive):
+    store.environment.update(WHOLE_SECONDS="1")
+    options = ["--checkpoint", "/state", archive / "state", "--", "sh", "-ec"]
+    # A restart reads smaller files in any case.
+    store.run_job(2, *options, 'cd "$MAYFLY_ROOT"; mkdir state; truncate -s 300M state/weights')
+    wait_for_next_second()
+    (archive / "state/.mayfly-checkpoint/manifest.jsonl").chmod(0o600)  # It sets the ctime.
+    overwrite_with_same_mtime(archive / "state/weights", b"damage")
+    assert '"weights" has changed' in store.run_job(2, *options, "true", expected_code=122).stderr
+
+
 @both_staging_modes
 def test_job_resumes_on_whole_seconds(store, archive, staging_mode):
     store.environment.update(WHOLE_SECONDS="1")
