@@ -1,5 +1,6 @@
 #include "frontend/s3/object_reader.h"
 
+#include "frontend/fuse/mount/kernel_version.h"
 #include "frontend/s3/key_tree.h"
 
 namespace mayfly::s3 {
@@ -37,6 +38,9 @@ Task<Status> ObjectReader::open_file() {
   CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await file_system.open_file(file, {}));
   handle_.emplace(*context_, opened.handle);
   if (!object_.attributes.has_writer) co_return {};
+  // A process may have closed the file, stored into its mapping and exited.
+  if (does_munmap_queue_writebacks())
+    CO_RETURN_IF_ERROR(co_await file_system.update_mounts(file, MountAction::kWriteBack));
   // The registration of a writer outlasts its close.
   CO_ASSIGN_OR_RETURN(const Attributes collected, co_await file_system.collect_attributes(file));
   CO_ASSIGN_OR_RETURN(auto current, co_await file_system.get_annotated_attributes(file));

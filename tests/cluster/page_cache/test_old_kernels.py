@@ -33,6 +33,7 @@ VISIBILITY_TESTS = {
     "page_cache/test_shared_extensions.py": ["write_has_added", "holder_of_the_inode_lock"],
     "preload/test_direct_descriptors.py": ["bypasses_the_page_cache and fopen_truncate",
                                            "keep_fcntl_locks", "after_the_mapping_ends"],
+    "s3/test_s3_mappings.py": ["get_has_the_stores"],
     "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
     "semantics/test_sync_visibility.py": ["another_nodes_sync and write-msync", "found_no_page"],
     "page_cache/test_page_cache_faults.py": ["dirty_mapping_of_an_isolated_node and not clean"],

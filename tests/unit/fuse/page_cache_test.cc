@@ -134,6 +134,7 @@ TEST_F(PageCacheTest, LoadDoesNotBorrowTheInodeLockThatAWriteHolds) {
   truncate_remotely(100);
   const Attributes attributes = get_attributes();
   kernel.inode_lock_delay = 45ms;
+  kernel.is_mapped = false;  // The last page then delays no update.
   const auto revalidate_after_a_write = [&]() -> Task<Status> {
     cache.find_zeroing(file, 0, Page(1));
     const TimePoint start_time = local.get_executor().get_time();
