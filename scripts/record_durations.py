@@ -27,14 +27,15 @@ def select_slow_tests(durations: dict[str, float]) -> dict[str, int]:
 
 def record_cluster_tests() -> None:
     """The cases of a test function share their mean."""
-    samples = defaultdict(list)
+    samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for case in read_test_cases("release-*.xml"):
         module = [part for part in case["classname"].split(".") if part.startswith("test_")][-1]
         function = case["name"].partition("[")[0].partition("@")[0]
-        samples[f"{module}::{function}"].append(float(case["time"]))
-    durations = select_slow_tests({name: mean(values) for name, values in samples.items()})
+        samples[module][function].append(float(case["time"]))
+    durations = {module: select_slow_tests({name: mean(times) for name, times in functions.items()})
+                 for module, functions in sorted(samples.items())}
     (REPOSITORY_DIRECTORY / "tests/cluster/durations.json").write_text(
-        json.dumps(durations, indent=0) + "\n")
+        json.dumps(durations, indent=1) + "\n")
 
 
 def record_unit_tests() -> None:

@@ -6,11 +6,12 @@ import os
 import time
 from pathlib import Path
 
-# Seconds for each case of a test function, from scripts/record_durations.py.
+# For each module, the seconds of one case of each slow function, from scripts/record_durations.py.
 DURATIONS = json.loads((Path(__file__).parents[1] / "durations.json").read_text())
 MIN_LONG_SECONDS = 10
 GUEST_FUNCTIONS = {"run_in_guest", "run_pytest_in_guest"}
 UNRECORDED_GUEST_SECONDS = 100
+UNRECORDED_MODULE_SECONDS = 5
 
 MIN_IDLE_FRACTION = 0.3
 IDLE_SAMPLE_SECONDS = 0.1
@@ -23,9 +24,11 @@ def get_group_name(item):
 
 
 def get_expected_seconds(item):
-    starts_guest = not GUEST_FUNCTIONS.isdisjoint(item.function.__code__.co_names)
-    return DURATIONS.get(f"{item.path.stem}::{item.originalname}",
-                         UNRECORDED_GUEST_SECONDS if starts_guest else 0)
+    if seconds := DURATIONS.get(item.path.stem, {}).get(item.originalname):
+        return seconds
+    if not GUEST_FUNCTIONS.isdisjoint(item.function.__code__.co_names):
+        return UNRECORDED_GUEST_SECONDS
+    return 0 if item.path.stem in DURATIONS else UNRECORDED_MODULE_SECONDS
 
 
 def is_long_test(item):
