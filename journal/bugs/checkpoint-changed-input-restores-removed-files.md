@@ -10,7 +10,7 @@ State: fixed
 - **Fix:** The control directory lists the paths of each digest. A restart stages in only those that neither this
   listing nor the result list has. If these are too many for a filter, it excludes the removed ones instead, and fails
   if those are too many too.
-- **Test:** `test_restart_has_the_commit_and_only_the_added_input` in `tests/cluster/checkpoint/test_checkpoint_inputs.py`; seen
-  to fail without the fix. `test_many_added_inputs_restore_no_removed_file`.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** One more file in the control directory; without it, as after an earlier release, all input is staged in.
   An empty directory that the user adds to an input which the job stages out in place is left out.

@@ -8,8 +8,8 @@ State: fixed
 - **Cause:** Only the manifest says which input a commit accounts for, and the revert deletes it.
 - **Fix:** Without a manifest, a restart fails if the checkpoint lacks an input that a listing has, or any input of an
   in-place job. The user removes those files from the input, or deletes the listings to get them.
-- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_restart_without_a_manifest_refuses_removed_input`; seen to
-  fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** That manual step.
 - **Failed attempts:** Leaving out all listed paths was rejected without a trial: it withholds input that was added after
   the previous commit, or that was open at it.

@@ -7,6 +7,6 @@ State: fixed
   enclosing `--stage-in` had there.
 - **Cause:** The restart compared only the digest of the manifest.
 - **Fix:** It leaves input out only if the commit's files exist.
-- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_whose_committed_files_are_gone_gets_all_input`; seen to
-  fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** One `stat`.

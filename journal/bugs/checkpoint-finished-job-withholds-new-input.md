@@ -10,7 +10,6 @@ State: fixed
 - **Fix:** Such a commit leaves no input out, like one without directories. That also gave an in-place job the marker
   that a failed attempt had staged out, so in-place jobs are excepted: see [what
   remains](checkpoint-input-after-a-finished-job-is-wrong.md).
-- **Test:**
-  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input`; seen
-  to fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** A finished job that is started again repeats its tasks.

@@ -9,8 +9,7 @@ State: fixed
   no longer excluded.
 - **Fix:** Each attempt lists the added paths before its stage-in. After a change of the rules, the result list is not
   used.
-- **Test:** `test_added_input_survives_in_place_attempts_without_a_commit` and
-  `test_in_place_job_gets_the_input_that_its_rules_no_longer_exclude` in `tests/cluster/checkpoint/test_checkpoint_inputs.py`;
-  seen to fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** A restart with added input fails in a full archive. After a change of the rules, an in-place job also gets
   its uncommitted files.

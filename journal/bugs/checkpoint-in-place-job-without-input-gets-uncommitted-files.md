@@ -7,7 +7,6 @@ State: fixed
 - **Cause:** An input without entries had the digest 0, which stands for unknown, so [the result
   list](checkpoint-changed-input-restores-removed-files.md) was not used.
 - **Fix:** If a stage-out writes into that directory, the empty input has a digest of its rules.
-- **Test:**
-  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_in_place_job_with_initially_empty_input_resumes_from_its_commit`;
-  seen to fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** None.

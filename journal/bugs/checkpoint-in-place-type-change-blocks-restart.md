@@ -9,6 +9,6 @@ State: fixed
   published. The enclosing `--stage-out` has the checkpoint's files among its results.
 - **Fix:** A restart sets such a precopy aside if it lies in the checkpoint's directory, which it restores. The final
   stage-out still reports the conflict.
-- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_in_place_job_resumes_after_changing_the_type_of_an_input`;
-  seen to fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** A copy in `.mayfly-partial`.

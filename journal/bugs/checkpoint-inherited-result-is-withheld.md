@@ -6,9 +6,13 @@ State: open
 - **Symptom:** The resumed job lacks it, and [fails](checkpoint-withheld-result-counts-as-success.md) with a message
   that names the copy in `.mayfly-partial`. An empty result only gets a warning.
 - **Cause:** The store cannot tell an idle child from one that will still write.
-- **Fix:** None.
-- **Test:** `tests/cluster/checkpoint/test_checkpoint_limits.py::test_restart_publishes_a_result_that_an_idle_child_has_open`,
+- **Fix:** None by default, because the store cannot tell this file from a half-written one. A start with a matching
+  `--allow-unclosed` publishes all its bytes, also after a start that has failed.
+- **Test:**
+  `tests/cluster/checkpoint/test_checkpoint_limits.py::test_restart_publishes_a_result_that_an_idle_child_has_open`,
   expected to fail.
+  `tests/cluster/checkpoint/test_unclosed_results.py::test_resumed_job_fails_until_the_pattern_publishes_the_result` has
+  the pattern.
 - **Cost:** None.
 - **Failed attempts:** Two fixes were considered, and not built. Trusting the opener's close publishes half files of
   `exec 3>out`. Failing the report also fails every program whose temporary file was open at a commit.

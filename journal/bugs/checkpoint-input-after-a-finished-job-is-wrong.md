@@ -1,6 +1,6 @@
 # The job after one that has emptied its checkpoint can get stale files, or lack new input
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** With a `--stage-in` that encloses the checkpoint, the next job exits with 0 in each case:
@@ -10,9 +10,8 @@ State: open
      the old paths.
 - **Cause:** A stage-out never deletes, the result list ends with the job, and only its path identifies an input file.
   `Manifest::is_emptied` requires an earlier commit with files; without one, the job may just have consumed its queue.
-- **Fix:** None. [Staging in everything](checkpoint-finished-job-withholds-new-input.md) after an in-place job
-  extended case 1 to jobs that leave a subdirectory, and was reverted for them.
-- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_a_finished_in_place_job_gets_no_stale_marker`, an
-  expected failure without a subdirectory, and
-  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_a_finished_one_gets_a_replaced_input`, an expected failure.
-- **Cost:** None.
+- **Fix:** [No stage-in supplies files of a checkpoint](../checkpoint-inputs.md). Both command lines exit with 2.
+- **Test:**
+  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_job_after_a_finished_in_place_job_gets_no_stale_marker` and
+  `test_stage_in_that_supplies_a_checkpoint_file_is_refused`.
+- **Cost:** Initial files must be copied into the checkpoint once.

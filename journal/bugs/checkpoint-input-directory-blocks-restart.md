@@ -8,6 +8,6 @@ State: fixed
 - **Cause:** The enclosing stage-in then created all directories, and the restore cannot replace one.
 - **Fix:** It leaves out each entry whose path the checkpoint has with the other type. It also creates removed
   directories only if the input has an entry that the checkpoint's rules exclude.
-- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_commit_replaces_input_of_another_type`; seen to fail
-  without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** Input below such a directory is left out even if it is new.

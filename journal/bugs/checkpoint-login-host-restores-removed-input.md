@@ -6,8 +6,7 @@ State: fixed
 - **Symptom:** The restart had a task that the last commit had removed.
 - **Cause:** `mayfly run` listed the input itself, and took the empty mount point for no input.
 - **Fix:** If it is no node and finds nothing, the nodes list the input in a dry run.
-- **Test:**
-  `tests/cluster/checkpoint/test_checkpoint_inputs.py::test_removed_input_stays_away_if_the_launching_host_lacks_its_mount`; seen
-  to fail without the fix.
+- **Test:** `tests/cluster/checkpoint/test_checkpoint_inputs.py`. [A later rule](../checkpoint-inputs.md) has replaced this
+  fix: no stage-in supplies files of a checkpoint.
 - **Cost:** One dry run for each enclosing stage-in. It lists no empty directory, so a restart leaves out one that the
   user has added.

@@ -3,14 +3,12 @@
 State: open
 
 - **Found by:** a developer (a model).
-- **Symptom:** They return if the change came in the job's last minute. After the death of the node that had saved
-  them, older ones do too while some result cannot be saved. While a result is open again, so do that node's deleted
-  directories, empty, and its deleted files that had the last component of an open file's path.
+- **Symptom:** They return if the change came in the job's last minute.
 - **Cause:** A deletion does not wait for the archive, and the next passes remove the precopy.
 - **Fix:** None for the last minute. If `unlink` returns without a call to the archive, a kill leaves the same archive as
-  in a job that has not deleted the file, and there the file must be recovered. Most files of a dead node no longer
-  return; see [the takeover](staging-dead-node-keeps-deleted-files.md) and
-  [open results](staging-open-result-keeps-deleted-files.md).
+  in a job that has not deleted the file, and there the file must be recovered. Older deletions no longer return after a node's
+  death; see [the takeover](staging-dead-node-keeps-deleted-files.md), [open results](staging-open-result-keeps-deleted-files.md)
+  and [unsaved results](staging-unsaved-result-keeps-deleted-files.md).
 - **Test:** `tests/unit/staging/committed_results_test.cc`, `RecoveryOmitsAFileThatWasJustDeleted`, expected to fail.
 - **Cost:** None.
 - **Failed attempts:** Reasoned and rejected: making each deletion of a saved result wait for the archive. One that

@@ -181,6 +181,7 @@ void add_transfer_options(CLI::App& app, Direction direction, Arguments& argumen
   };
   add_path(direction == Direction::kStageIn, "Source directory");
   add_path(direction == Direction::kStageOut, "Destination directory; created if it is missing");
+  if (direction == Direction::kStageOut) add_unclosed_option(app, arguments);
   add_filter_options(app, arguments, "");
   add_report_options(app, direction, arguments);
 

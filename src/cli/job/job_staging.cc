@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include <absl/strings/numbers.h>
 #include <fmt/chrono.h>
 
 #include "cli/commands/staging_commands.h"
@@ -21,6 +22,7 @@
 #include "staging/precopy/replaced_results.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/job_report.h"
+#include "staging/report/withheld_results.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly {
@@ -107,6 +109,10 @@ Status prepare_carried_lines(const StageOutPlan& plan, const std::vector<Transfe
   ASSIGN_OR_RETURN(const auto manifest, load_manifest(*checkpoint, plan));
   const AttemptIds ids{plan.drain_id, manifest ? manifest->owner : 0};
   const std::string control_directory = get_control_directory(*checkpoint);
+  for (const Transfer& transfer : plan.transfers) {
+    if (transfer.is_checkpoint)
+      RETURN_IF_ERROR(restore_retired_result_list(plan, get_control_directory(transfer)));
+  }
   // Version 0.1.0 recorded neither the report's path nor its lines.
   const bool is_unrecorded =
       manifest && manifest->report_path.empty() && !has_result_list(control_directory) &&
@@ -136,6 +142,12 @@ Status prepare_carried_lines(const StageOutPlan& plan, const std::vector<Transfe
 std::string get_scheduler_job_id() {
   const char* job_id = std::getenv("SLURM_JOB_ID");
   return job_id == nullptr ? "" : job_id;
+}
+
+uint32_t get_scheduler_restart_count() {
+  const char* text = std::getenv("SLURM_RESTART_COUNT");
+  uint32_t count = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &count) ? count : 0;
 }
 
 }  // namespace
@@ -170,6 +182,7 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
       drain_(make_daemon_connector(store),
              {.is_interrupted = [this] { return signals_.is_pending(); }}) {
   plan_.scheduler_job_id = get_scheduler_job_id();
+  plan_.scheduler_restart_count = get_scheduler_restart_count();
   if (std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint)) {
     plan_.drain_id = make_drain_id(make_system_client_runtime());
   }
@@ -236,6 +249,10 @@ Status JobStaging::stage_in() {
   copied_inputs_ = select_copied_inputs(transfers, plan_);
   if (!restores.empty()) RETURN_IF_ERROR(protect_earlier_results());
   RETURN_IF_ERROR(prepare_carried_lines(plan_, restores));
+  if (!restores.empty()) {
+    RETURN_IF_ERROR(
+        resolve_withheld_results(plan_, get_control_directory(get_first_checkpoint(plan_))));
+  }
   RETURN_IF_ERROR(exclude_checkpoint_files(transfers, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};

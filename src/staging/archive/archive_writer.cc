@@ -13,19 +13,18 @@ namespace {
 
 Error make_change_error() { return {kFileNotClosed, "the file changed during the copy"}; }
 
-Status check_closed(const Attributes& file, const Transfer& transfer) {
+Status check_closed(const Attributes& file, bool allows_superseded) {
   if (file.has_writer) return Error{kFileNotClosed, "the file is open for writing"};
   if (file.has_lost_writer && is_bug_planted("staging_ignores_lost_writer")) return {};
-  // A COMMAND that has succeeded has terminated the writer itself, as `multiprocessing.Pool` does.
-  if (transfer.has_command_succeeded &&
-      (file.interruption == WriteInterruption::kTerminated ||
-       file.interruption == WriteInterruption::kTerminatedAfterSync))
-    return {};
   if (file.has_unclosed_writes || file.interruption == WriteInterruption::kKilled) {
     return Error{kFileNotClosed, "the process or node that wrote the file died before closing it"};
   }
   if (file.interruption == WriteInterruption::kUnknown) {
     return Error{kFileNotClosed, "the node that wrote the file failed, and may not have closed it"};
+  }
+  if (file.interruption == WriteInterruption::kSuperseded && !allows_superseded) {
+    return Error{kFileNotClosed,
+                 "a writer died before closing the file, and a later one did not truncate it"};
   }
   return {};
 }
@@ -82,7 +81,7 @@ Task<Status> abandon_temporary_file(AttemptId /*lost_attempt*/) {
 
 }  // namespace
 
-Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
+Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file, bool allows_unclosed) {
   // Collecting interrupts every writer, and a precopy can wait for the next pass.
   const bool is_precopy = attempt_.get_job().mode == JobMode::kPrecopy;
   Result<Attributes> result =
@@ -94,7 +93,9 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
   CO_RETURN_IF_ERROR(result);
   const Transfer& transfer = attempt_.get_job().transfer;
   if (transfer.is_partial) co_return result;
-  CO_RETURN_IF_ERROR(check_closed(*result, transfer));
+  if (!allows_unclosed || attempt_.get_job().is_pass())
+    CO_RETURN_IF_ERROR(check_closed(*result, allows_unclosed));
+  if (result->has_writer) result->version = UINT64_MAX;
   if (!result->is_damaged) co_return result;
   // With kFileNotClosed, the final stage-out saves the acknowledged bytes as a partial file.
   co_return Error{attempt_.get_job().mode == JobMode::kCopy ? kFileNotClosed : EIO,
@@ -103,7 +104,9 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
 
 Task<Status> ArchiveWriter::check_unchanged(const Attributes& source) {
   if (attempt_.get_job().transfer.is_partial) co_return {};
-  CO_ASSIGN_OR_RETURN(const Attributes current, co_await get_stable_attributes(source.id));
+  CO_ASSIGN_OR_RETURN(const Attributes current,
+                      co_await get_stable_attributes(source.id, may_be_incomplete(source)));
+  if (source.has_writer) co_return {};
   co_return current.version == source.version ? Status() : make_change_error();
 }
 

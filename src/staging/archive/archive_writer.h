@@ -5,6 +5,11 @@
 
 namespace mayfly::staging {
 
+/// Returns whether `file` has a live or a dead writer.
+inline bool may_be_incomplete(const Attributes& file) {
+  return file.has_writer || file.has_lost_writer || file.interruption != WriteInterruption::kNone;
+}
+
 /// Writes files of the store to new paths in the archive, and verifies them by reading them back.
 /// After an error the caller must unlink the path.
 class ArchiveWriter {
@@ -13,8 +18,10 @@ class ArchiveWriter {
   ArchiveWriter(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
       : context_(context), attempt_(attempt), file_system_(file_system) {}
 
-  /// Fails unless `file` has a name, no damage and, unless the transfer is partial, no writer.
-  Task<Result<Attributes>> get_stable_attributes(FileId file);
+  /// Fails unless `file` has a name, no damage and, unless the transfer is partial, no live or dead
+  /// writer. With `allows_unclosed` a stage-out accepts both, and a precopy a superseded writer.
+  /// The `version` of a file that is accepted with a live writer is UINT64_MAX.
+  Task<Result<Attributes>> get_stable_attributes(FileId file, bool allows_unclosed = false);
 
   /// Fails unless the file still is as `get_stable_attributes` returned it in `source`. Only that
   /// makes the result of `write_copy` a copy of one version.

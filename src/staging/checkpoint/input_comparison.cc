@@ -1,6 +1,7 @@
 #include "staging/checkpoint/input_comparison.h"
 
 #include "staging/archive/lazy_archive_file.h"
+#include "staging/precopy/continued_results.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly::staging {
@@ -192,13 +193,15 @@ Task<Result<bool>> must_keep_result(WorkerContext& context, const Attempt& attem
   const Transfer& transfer = attempt.get_job().transfer;
   if (transfer.replaced_directory.empty()) co_return false;
   const std::vector<std::string> input_paths = list_input_paths(transfer, path, false);
-  if (input_paths.empty()) co_return may_continue_file(source);
   const ChecksumCache::Key key = ChecksumCache::make_key(source);
   InputComparison comparison(context, attempt, source,
                              checksum ? checksum : context.checksums.find_checksum(key));
-  const Result<bool> must_keep = co_await comparison.must_keep_file(path, input_paths);
+  Result<bool> must_keep = may_continue_file(source);
+  if (!input_paths.empty()) must_keep = co_await comparison.must_keep_file(path, input_paths);
   // The next pass then refuses the file without copying it first.
   if (checksum && must_keep.get_code() == EEXIST) context.checksums.add_checksum(key, *checksum);
+  if (must_keep)
+    CO_RETURN_IF_ERROR(co_await check_continuation(context, attempt, path, source, *must_keep));
   co_return must_keep;
 }
 

@@ -10,8 +10,8 @@ namespace mayfly::staging {
 
 /// Returns whether the archive's file `path` must be kept (see staging/precopy/replaced_results.h)
 /// if the transfer of `attempt` replaces it with `source`. Fails with EEXIST if `source` is
-/// unchanged input, which must not replace it. `checksum` is that of `source`; before its first
-/// copy, when that is unknown, the result is provisional.
+/// unchanged input, which must not replace it, and as `check_continuation` does. `checksum` is that
+/// of `source`; before its first copy, when that is unknown, the result is provisional.
 Task<Result<bool>> must_keep_result(WorkerContext& context, const Attempt& attempt,
                                     std::string path, Attributes source,
                                     std::optional<uint64_t> checksum);

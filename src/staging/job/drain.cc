@@ -96,6 +96,7 @@ class Drain::Leader {
   bool is_complete(DrainPhase phase) {
     if (!context_.is_active()) return false;
     if (phase != DrainPhase::kRestored) return has_ended_;
+    if (!std::ranges::all_of(results_, &ResultDrain::is_ready)) return false;
     return std::ranges::all_of(checkpoints_, [](const CheckpointDrain& checkpoint) {
       return checkpoint.is_ready() || checkpoint.has_failed();
     });

@@ -17,6 +17,7 @@
 #include "staging/precopy/publication_journal.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/job_report.h"
+#include "staging/report/withheld_results.h"
 #include "staging/transfer/detached_call.h"
 #include "staging/transfer/paths.h"
 
@@ -59,6 +60,7 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
           .store_path = transfer.store_path,
           .filter = transfer.filter,
           .mount = transfer.mount,
+          .allowed_unclosed = transfer.allowed_unclosed,
           .has_command_succeeded = transfer.has_command_succeeded,
           .store_mounts = transfer.store_mounts};
 }
@@ -601,9 +603,8 @@ class FinalStageOut {
     if (checkpoint == plan_.transfers.end() || wait_.is_archive_hung()) co_return;
     wait_.begin_operation(checkpoint->precopy_directory, has_fallback());
     const Status status = co_await call_file_system(
-        checkpoint->precopy_directory, [transfers = plan_.transfers](std::atomic<uint64_t>&) {
-          return remove_unneeded_result_lists(transfers);
-        });
+        checkpoint->precopy_directory,
+        [plan = plan_](std::atomic<uint64_t>&) { return retire_unneeded_result_lists(plan); });
     if (!status) driver_.show_message("stage-out: " + status.get_error().to_string());
   }
 
@@ -672,7 +673,6 @@ class FinalStageOut {
 
 Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& driver) {
   if (plan.transfers.empty()) co_return StageOutOutcome();
-  // A COMMAND that has survived a node's death may have seen the close succeed.
   for (Transfer& transfer : plan.transfers)
     transfer.has_command_succeeded = plan.unfinished_cause.empty();
   FinalStageOut stage_out(std::move(plan), driver);

@@ -26,9 +26,13 @@ Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(c
 /// of its last closed version.
 std::string get_open_entry_name(const std::string& name) { return name + '/'; }
 
+bool has_interrupted_writer(const Attributes& source) {
+  return source.has_lost_writer || source.interruption != WriteInterruption::kNone;
+}
+
 /// Returns whether the program may have closed `source`, whose writes count as unclosed.
 bool may_be_closed(const Attributes& source) {
-  return source.has_dead_writer() || source.closed_size == kUnconfirmedClosedSize;
+  return has_interrupted_writer(source) || source.closed_size == kUnconfirmedClosedSize;
 }
 
 /// Returns a `Precopy::store_version` for `contents` of `source` that no inode has.
@@ -158,7 +162,8 @@ class Precopier final : public Copier {
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
     const FileRecord skipped{.method = CopyMethod::kSkipped};
     const FileId file{entry.inode};
-    const Result<Attributes> source = co_await writer_.get_stable_attributes(file);
+    const Result<Attributes> source = co_await writer_.get_stable_attributes(
+        file, job_.transfer.allows_unclosed(join_path(batch.directory_path, entry.name)));
     if (source.get_code() == ENOENT) co_return co_await skip_removed_file(batch, entry.name);
     if (source.get_code() == kFileNotClosed && job_.pass.must_copy_all_files) {
       co_return co_await copy_open_file(batch, entry);
@@ -210,7 +215,8 @@ class Precopier final : public Copier {
                          update.source.interruption == WriteInterruption::kUnknown ||
                              (update.uses_open_entry && may_be_closed(update.source)),
                          /*keeps_replaced_file=*/false,
-                         update.source.interruption == WriteInterruption::kSuperseded});
+                         update.source.interruption == WriteInterruption::kSuperseded &&
+                             !update.uses_open_entry});
       records.back().is_first_version =
           job_.transfer.has_committed_precopies && !table_.has_entry(update.source.id, update.name);
     }
@@ -285,6 +291,9 @@ class Precopier final : public Copier {
       const Result<bool> must_keep =
           co_await must_keep_result(context_, attempt_, path, update.source, update.copy.checksum);
       records[index].keeps_replaced_file = !must_keep || *must_keep;
+      if (must_keep.get_code() != kFileNotClosed) continue;
+      records[index].is_unconfirmed = true;
+      records[index].has_superseded_death = false;
     }
   }
 
@@ -318,8 +327,12 @@ class Precopier final : public Copier {
     if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
       co_return Error{kFileNotClosed, "the file's writer died before its first write"};
     }
-    if (!source->has_closed_prefix() || source->has_dead_writer())
-      co_return co_await copy_contents(batch, entry, *source, false);
+    if (!source->has_closed_prefix() || has_interrupted_writer(*source)) {
+      const Result<FileRecord> record = co_await copy_contents(batch, entry, *source, false);
+      if (record.get_code() == kFileNotClosed && source->has_unclosed_writes)
+        CO_RETURN_IF_ERROR(co_await copy_unsynced_contents(batch, entry, *source));
+      co_return record;
+    }
     Attributes closed = *source;
     closed.size = source->closed_size;
     closed.has_unclosed_writes = false;
@@ -348,7 +361,7 @@ class Precopier final : public Copier {
                                          Attributes source, bool is_prefix) {
     const ContentVersion contents{source.id, source.sync_count, source.truncate_count, source.size};
     CO_RETURN_IF_ERROR(co_await check_source(contents, is_prefix));
-    const bool uses_open_entry = source.has_unclosed_writes || source.has_dead_writer();
+    const bool uses_open_entry = source.has_unclosed_writes || has_interrupted_writer(source);
     const PrecopyTable::Entry* old = table_.mark_found(
         source.id, batch, uses_open_entry ? get_open_entry_name(entry.name) : entry.name);
     if (old != nullptr && old->precopy.store_version == get_open_version(contents, source))
@@ -368,6 +381,25 @@ class Precopier final : public Copier {
     updates_.push_back(
         {source, entry.name, *copy, {{id, *copy, batch.directory_path}}, old_id, uses_open_entry});
     co_return copy->make_record(CopyMethod::kCopied);
+  }
+
+  /// A resumed job can only fail for a result that has a precopy. Since no version identifies these
+  /// contents, they are copied once.
+  Task<Status> copy_unsynced_contents(const BatchWork& batch, const ListedEntry& entry,
+                                      Attributes source) {
+    if (table_.mark_found(source.id, batch, get_open_entry_name(entry.name)) != nullptr)
+      co_return {};
+    CO_RETURN_IF_ERROR(table_.reserve_entries());
+    const uint64_t id = make_precopy_id(source.id, environment_.executor.get_random());
+    source.version = UINT64_MAX;
+    const Result<VerifiedCopy> copy =
+        co_await writer_.write_copy(source, get_path(batch.precopy_location, id));
+    if (!copy) {
+      co_await unlink_precopy(batch.precopy_location, id);
+      co_return ignore_error(copy.get_error(), ESTALE);
+    }
+    updates_.push_back({source, entry.name, *copy, {{id, *copy, batch.directory_path}}, 0, true});
+    co_return {};
   }
 
   Task<Result<FileRecord>> update_precopy(const Attributes& source, const BatchWork& batch,

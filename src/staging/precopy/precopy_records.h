@@ -68,7 +68,7 @@ struct PrecopyRecord {
   /// What had the name then. Without this and `was_name_free`, that is unknown.
   std::optional<FileIdentity> replaced_file;
   bool is_open = false;               ///< A handle that had modified the file was unreleased.
-  bool is_unconfirmed = false;        ///< The program may have closed the file.
+  bool is_unconfirmed = false;        ///< The program may have closed the file, but it is partial.
   bool keeps_replaced_file = false;   ///< See staging/precopy/replaced_results.h.
   bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
   bool was_name_free = false;

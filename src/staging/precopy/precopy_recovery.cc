@@ -26,6 +26,7 @@
 namespace mayfly::staging {
 namespace {
 
+/// For a file that the job has closed, renamed or removed after its precopy.
 constexpr std::string_view kOpenFileWarning =
     "not published: the file was still open or mapped, and may be incomplete";
 
@@ -224,6 +225,8 @@ class PrecopyRecovery {
     ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
     ASSIGN_OR_RETURN(const auto retained, find_retained_precopies(archive_, directory_));
     first_committed_pass_ = retained.first_committed_pass;
+    ASSIGN_OR_RETURN(const auto retentions, read_retention_records(archive_, directory_));
+    for (const RetentionRecord& retention : retentions) retired_ids_.insert(retention.id);
     ASSIGN_OR_RETURN(takeovers_, read_takeover_records(archive_, directory_));
     // An earlier commit may need precopies whose files were deleted before those passes.
     std::erase_if(takeovers_,
@@ -478,16 +481,20 @@ class PrecopyRecovery {
     return "";
   }
 
+  /// Returns whether the job's final stage-out may have published `existing` after `record`.
+  bool may_be_own_file(const PrecopyRecord& record, const ArchiveAttributes& existing) const {
+    return publishing_ && existing.type != EntryType::kDirectory &&
+           record.replaced_file != get_identity(existing) &&
+           (is_later_file(record, existing) || existing.ctime_ns >= publishing_->ctime_ns);
+  }
+
   bool is_superseded(const PrecopyRecord& record, const ArchiveAttributes& existing) const {
     if (record.replaced_file == get_identity(existing)) return false;
-    // The job's final stage-out may have published a later version.
-    const bool may_be_own =
-        publishing_ && existing.type != EntryType::kDirectory &&
-        (is_later_file(record, existing) || existing.ctime_ns >= publishing_->ctime_ns);
     // The ctimes decide only if the precopy's record does not say what had the name.
-    return may_be_own || (options_.replace_policy == ReplacePolicy::kOlder &&
-                          (is_later_file(record, existing) ||
-                           !is_ctime_not_after(existing.ctime_ns, record.attributes.ctime_ns)));
+    return may_be_own_file(record, existing) ||
+           (options_.replace_policy == ReplacePolicy::kOlder &&
+            (is_later_file(record, existing) ||
+             !is_ctime_not_after(existing.ctime_ns, record.attributes.ctime_ns)));
   }
 
   /// Returns where the entry for `path` is kept if another one has taken that path.
@@ -595,7 +602,7 @@ class PrecopyRecovery {
   std::string_view find_withholding_cause(const Candidate& candidate) const {
     if (candidate.record->is_open) return "the file was still open or mapped";
     if (candidate.record->is_unconfirmed && !is_bug_planted("recovery_publishes_partial_files"))
-      return "the file is partial: its writer's node failed before a confirmed close";
+      return "the file is partial: its writer died, or it lacks an earlier attempt's bytes";
     if (may_precede_earlier_files(candidate))
       return "the job may not have saved the files that preceded it";
     return "";
@@ -677,11 +684,20 @@ class PrecopyRecovery {
   std::optional<FileRecord> publish_newest(std::span<const Candidate> candidates,
                                            const std::string& path, bool has_similar_path) const {
     if (directory_paths_.contains(path) && first_committed_pass_ == UINT64_MAX) return std::nullopt;
+    bool has_partial_copy = false;
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
+      const bool is_partial = record.is_open || record.is_unconfirmed;
+      if (is_partial && has_partial_copy) continue;  // It would replace that later copy.
+      if (is_partial) {
+        const Result<std::string> precopy_path = find_precopy(candidate);
+        has_partial_copy = precopy_path && !precopy_path->empty();
+      }
       std::string warning;
       const Result<Outcome> outcome = publish_candidate(candidate, path, has_similar_path, warning);
       if (record.has_superseded_death) warning = kSupersededDeathWarning;
+      if (is_partial && publishing_ && !retired_ids_.contains(record.id))
+        warning = kUnclosedFileWarning;
       if (outcome && *outcome == Outcome::kMissing) continue;
       if (outcome && *outcome == Outcome::kSuperseded) return FileRecord();
       std::string relative_path = strip_directory(path, archive_directory_);
@@ -698,6 +714,18 @@ class PrecopyRecovery {
     return std::nullopt;
   }
 
+  /// Returns whether `existing` is the precopy of a closed version that is no later than `partial`.
+  static bool is_earlier_version(std::span<const Candidate> candidates, const Location& location,
+                                 const PrecopyRecord& partial, const ArchiveAttributes& existing) {
+    const auto versions = std::ranges::equal_range(
+        candidates, std::tie(location.final_path, partial.name), {}, &Candidate::get_key);
+    return std::ranges::any_of(versions, [&](const Candidate& version) {
+      const PrecopyRecord& record = *version.record;
+      return !record.is_open && !record.is_unconfirmed && record.pass <= partial.pass &&
+             get_identity(record.attributes) == get_identity(existing);
+    });
+  }
+
   /// Returns the records of the precopies of open files that have been set aside. The program may
   /// have closed such a file, so the report must not omit it.
   Result<std::vector<FileRecord>> list_open_files(std::span<const Candidate> candidates) const {
@@ -711,16 +739,16 @@ class PrecopyRecovery {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(kept_path, *kept, *record));
       std::string relative_path = strip_directory(kept_path, archive_directory_);
       if (!is_equal || (!records.empty() && records.back().path == relative_path)) continue;
-      // A shell closes a duplicate of each file's descriptor before the first write. A final
-      // stage-out has seen how the writers of an open file ended, and has published a closed one.
-      const bool may_be_closed = record->is_unconfirmed && record->attributes.size != 0 &&
-                                 !(record->is_open && publishing_);
+      const Result<ArchiveAttributes> existing = archive_.get_attributes(path);
+      const bool is_outdated = (record->is_open && retired_ids_.contains(record->id)) ||
+                               (existing && may_be_own_file(*record, *existing) &&
+                                !is_earlier_version(candidates, *location, *record, *existing));
       records.push_back(
           {.path = std::move(relative_path),
            .size = record->attributes.size,
            .checksum = record->checksum,
            .sha256 = record->sha256,
-           .warning = std::string(may_be_closed ? kWithheldResultWarning : kOpenFileWarning)});
+           .warning = std::string(is_outdated ? kOpenFileWarning : kWithheldResultWarning)});
     }
     return records;
   }
@@ -737,6 +765,7 @@ class PrecopyRecovery {
   std::string superseded_directory_;
   std::vector<PrecopyRecord> records_;
   std::vector<TakeoverRecord> takeovers_;
+  std::set<uint64_t> retired_ids_;  ///< The job has closed, renamed or removed their files since.
   std::vector<ModeRecord> original_modes_;      ///< Those that earlier recoveries have changed.
   uint64_t first_committed_pass_ = UINT64_MAX;  ///< See `RetainedPrecopies`.
   uint64_t last_completed_pass_ = UINT64_MAX;

@@ -8,8 +8,8 @@
 
 namespace mayfly::staging {
 
-/// The `FileRecord::warning` of a precopy that is set aside although the program may have closed
-/// its file. Later attempts recognize the record by this text.
+/// The `FileRecord::warning` of a withheld result (see staging/report/withheld_results.h).
+/// Later attempts recognize the record by this text.
 inline constexpr std::string_view kWithheldResultWarning =
     "not published: the file may be incomplete, or closed while another process had it open";
 

@@ -139,6 +139,7 @@ auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
 std::vector<Precopy> PrecopyTable::find_current(const Attributes& source,
                                                 std::string_view name) const {
   std::vector<Precopy> precopies;
+  if (source.has_writer) return precopies;
   for (const uint64_t first_hash : {hash_name(name), uint64_t{0}}) {
     for (auto found = entries_.lower_bound({source.id, first_hash});
          found != entries_.end() && found->first.first == source.id &&

@@ -24,6 +24,9 @@ void inherit_result_protection(Transfer& transfer, const StageOutPlan& plan) {
         suffix ? join_path(planned.replaced_directory, *suffix)
                : get_replaced_directory(transfer.archive_directory, plan.policy.job_label);
     transfer.inputs = planned.inputs;
+    if (!suffix) continue;
+    for (const std::string& directory : planned.withheld_directories)
+      transfer.withheld_directories.push_back(join_path(directory, *suffix));
   }
 }
 

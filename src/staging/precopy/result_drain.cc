@@ -73,6 +73,11 @@ Error make_pass_error(const Transfer& transfer, const Totals& totals) {
 }  // namespace
 
 Task<Status> ResultDrain::run_passes() {
+  if (!is_ready()) {
+    const Credit lock = co_await pass_mutex_.acquire(1);
+    co_await poll_recreated_results();
+    context_.changed.notify_all();
+  }
   Duration delay = get_pass_delay({});
   for (size_t failure_count = 0;;) {
     if (!context_.has_command_ended()) co_await context_.sleep_within_phase(delay);
@@ -157,9 +162,14 @@ Task<Status> ResultDrain::call_archive(std::function<Status(Archive&)> function)
   co_return {};
 }
 
+Task<> ResultDrain::poll_recreated_results() {
+  return recreated_results_.poll_nodes(std::bind_front(&ResultDrain::call_archive, this));
+}
+
 Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
+  co_await poll_recreated_results();
   if (!has_precopy_directory_) CO_RETURN_IF_ERROR(co_await create_precopy_directory());
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
@@ -170,7 +180,6 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
       .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
                has_unconfirmed_entries_, context_.has_command_ended(), has_last_pass_failed_,
                confirmed_pass_, std::max(completed_pass_, first_pass_)}};
-  request.transfer.has_command_succeeded = false;
   const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
@@ -229,10 +238,10 @@ Task<> ResultDrain::record_failure(FileRecord failure) {
 }
 
 /// Writes a `TakeoverRecord` once enough passes with the same members have followed an eviction.
-/// While open files prevent that, it removes the evicted writers' other precopies.
+/// While unsaved files prevent that, it removes the evicted writers' other precopies.
 Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& totals) {
   if (context_.environment.membership.get_view().get_eviction_count() == 0 ||
-      totals.first_failure || totals.unlisted_directory_count != 0) {
+      totals.unlisted_directory_count != 0) {
     co_return;
   }
   if (writer_ids != takeover_.writer_ids) {
@@ -241,7 +250,7 @@ Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& 
   }
   if (takeover_.last_pass != 0) co_return;
   if (totals.failure_count != 0) {
-    evicted_precopies_.add_pass(last_pass_, takeover_.writer_ids, totals.open_files);
+    evicted_precopies_.add_pass(last_pass_, takeover_.writer_ids, totals.unsaved_files);
     // A restart publishes the successors only if their pass is confirmed.
     const uint64_t first_needed_pass =
         has_checkpoints() ? std::min(get_first_committed_pass(), confirmed_pass_ + 1) : UINT64_MAX;
@@ -339,7 +348,6 @@ Task<Duration> ResultDrain::estimate_remaining_time() {
   const auto copied_bytes = static_cast<double>(pass_progress_.copied_bytes + 1);
   const auto copied_file_count = static_cast<double>(pass_progress_.opened_file_count + 1);
   OpenJob request{.transfer = transfer_, .mode = JobMode::kBacklog};
-  request.transfer.has_command_succeeded = false;
   request.transfer.is_fallback = true;  // The pass occupies the other pools.
   const Result<Totals> backlog = co_await context_.run_job(
       request, nullptr, [this](const Progress&) { return !context_.has_command_ended(); });

@@ -3,6 +3,7 @@
 #include "staging/job/drain_context.h"
 #include "staging/precopy/evicted_precopies.h"
 #include "staging/precopy/precopy_records.h"
+#include "staging/precopy/recreated_results.h"
 
 namespace mayfly::staging {
 
@@ -40,6 +41,7 @@ class ResultDrain {
   }
 
   const Transfer& get_transfer() const { return transfer_; }
+  bool is_ready() const { return recreated_results_.is_ready(); }
   bool has_run_last_pass() const { return has_run_last_pass_; }
 
   /// Returns how many passes have found the archive full.
@@ -50,6 +52,7 @@ class ResultDrain {
 
  private:
   Task<Result<Totals>> run_pass(bool must_copy_all_files);
+  Task<> poll_recreated_results();
   Task<Status> create_precopy_directory();
   Status create_pass_journal(Archive& archive);
   Status append_pass_record(Archive& archive, uint64_t completed_pass);
@@ -85,6 +88,7 @@ class ResultDrain {
   TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.
   uint32_t takeover_pass_count_ = 0;
   EvictedPrecopies evicted_precopies_;
+  RecreatedResults recreated_results_{context_, transfer_};
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;
   std::optional<UnsavedRecord> unsaved_record_;  ///< What the archive is known to have.

@@ -15,7 +15,6 @@
 #include "staging/report/report_reader.h"
 #include "staging/transfer/path_set.h"
 #include "staging/transfer/paths.h"
-#include "staging/transfer/progress.h"
 
 namespace mayfly {
 namespace {
@@ -24,7 +23,7 @@ namespace {
 constexpr const char* kCarriedIndexSuffix = "-index";
 /// Of its lines with the `AttemptIds`.
 constexpr std::string_view kOwnerPrefix = "owner ";
-constexpr size_t kMaxNamedResultCount = 16;
+constexpr std::string_view kRetiredListPrefix = "retired-results-";
 
 std::optional<std::string> find_carried_path(const std::string& report_path) {
   const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
@@ -35,12 +34,13 @@ std::string get_result_list_path(const std::string& control_directory) {
   return join_path(control_directory, "results.jsonl");
 }
 
-std::string get_file_path(const ReportLine& line) {
-  return join_path(line.archive_directory, line.record.path);
+/// The restart count follows it in the name of a retired list.
+std::string get_retired_list_prefix(const StageOutPlan& plan) {
+  return fmt::format("{}{:016x}-", kRetiredListPrefix, staging::hash_name(plan.scheduler_job_id));
 }
 
-bool is_withheld_result(const ReportLine& line) {
-  return line.record.warning == staging::kWithheldResultWarning;
+std::string get_retired_list_name(const StageOutPlan& plan) {
+  return fmt::format("{}{}.jsonl", get_retired_list_prefix(plan), plan.scheduler_restart_count);
 }
 
 /// Returns whether `path` precedes the withheld result of `line`. So does an unchanged input, which
@@ -207,13 +207,8 @@ Status write_carried_lines(const std::string& path, const std::vector<std::strin
   });
 }
 
-}  // namespace
-
-Status update_result_list(const std::string& control_directory, const LineSource& lines) {
-  const std::string path = get_result_list_path(control_directory);
-  ASSIGN_OR_RETURN(const auto directory,
-                   staging::find_entry(get_posix_archive(), control_directory));
-  if (!directory) return {};
+/// Writes the verified ones of `lines` to `path`, and then its own lines for all other paths.
+Status prepend_lines(const std::string& path, const LineSource& lines) {
   ASSIGN_OR_RETURN(const auto list, staging::find_entry(get_posix_archive(), path));
   return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
     PathSet known_paths;
@@ -221,6 +216,22 @@ Status update_result_list(const std::string& control_directory, const LineSource
         lines([&](const ReportLine& line) { pass_new_verified_line(line, known_paths, on_line); }));
     return list ? read_new_verified_lines(path, known_paths, on_line) : Status();
   });
+}
+
+}  // namespace
+
+std::string get_file_path(const ReportLine& line) {
+  return join_path(line.archive_directory, line.record.path);
+}
+
+bool is_withheld_result(const ReportLine& line) {
+  return line.record.warning == staging::kWithheldResultWarning;
+}
+
+Status update_result_list(const std::string& control_directory, const LineSource& lines) {
+  ASSIGN_OR_RETURN(const auto directory,
+                   staging::find_entry(get_posix_archive(), control_directory));
+  return directory ? prepend_lines(get_result_list_path(control_directory), lines) : Status();
 }
 
 Status read_result_list(const std::string& control_directory, const LineHandler& on_line) {
@@ -311,17 +322,38 @@ Status prune_result_list(const std::string& control_directory) {
   return staging::ignore_error(staging::ignore_error(status, ENOSPC), EDQUOT);
 }
 
-Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers) {
-  auto checkpoints = std::views::filter(transfers, &Transfer::is_checkpoint);
+Status retire_unneeded_result_lists(const StageOutPlan& plan) {
+  auto checkpoints = std::views::filter(plan.transfers, &Transfer::is_checkpoint);
   for (const Transfer& checkpoint : checkpoints) {
     const staging::CheckpointDirectory directory(checkpoint.archive_directory, 0);
     ASSIGN_OR_RETURN(const auto manifest, directory.load_manifest(get_posix_archive()));
     if (!manifest || (!manifest->entries.empty() && !manifest->is_emptied)) return {};
   }
   for (const Transfer& checkpoint : checkpoints) {
-    RETURN_IF_ERROR(remove_result_list(checkpoint.precopy_directory));
+    const std::string& directory = checkpoint.precopy_directory;
+    // The list goes in any case, because the next job would take it for that of a failed attempt.
+    if (!plan.scheduler_job_id.empty()) {
+      std::ignore = get_posix_archive().rename_file(
+          get_result_list_path(directory), join_path(directory, get_retired_list_name(plan)));
+    }
+    RETURN_IF_ERROR(remove_result_list(directory));
   }
   return {};
+}
+
+Status restore_retired_result_list(const StageOutPlan& plan, const std::string& control_directory) {
+  Archive& archive = get_posix_archive();
+  const auto handle_entry = [&](const ListedEntry& entry) {
+    if (!entry.name.starts_with(kRetiredListPrefix)) return Status();
+    const std::string path = join_path(control_directory, entry.name);
+    // With an equal restart count, this is a later `mayfly run` of the same batch script.
+    const bool is_requeued = entry.name.starts_with(get_retired_list_prefix(plan)) &&
+                             entry.name != get_retired_list_name(plan);
+    return is_requeued ? archive.rename_file(path, get_result_list_path(control_directory))
+                       : archive.unlink_file(path);
+  };
+  return staging::ignore_error(staging::visit_entries(archive, control_directory, handle_entry),
+                               ENOENT);
 }
 
 Status remove_carried_lines(const std::string& report_path) {
@@ -355,22 +387,15 @@ Status read_with_carried_lines(const std::string& report_path, const std::string
   return {};
 }
 
-Status check_withheld_results(const std::string& report_path, const std::string& control_directory,
-                              const LineSource& lines, absl::FunctionRef<void()> on_progress) {
-  std::vector<std::string> paths;
-  size_t result_count = 0;
-  RETURN_IF_ERROR(
-      read_with_carried_lines(report_path, control_directory, lines, [&](const ReportLine& line) {
-        on_progress();
-        if (is_withheld_result(line) && ++result_count <= kMaxNamedResultCount)
-          paths.push_back(get_file_path(line));
-      }));
-  if (result_count == 0) return {};
-  return make_error(kFileNotClosed,
-                    "the archive lacks {} that an earlier attempt may have closed; move each "
-                    "complete copy to its name, and delete the others: {:?}{}",
-                    format_count(result_count, "result"), fmt::join(paths, ", "),
-                    result_count == paths.size() ? "" : ", ...");
+Status add_carried_lines(const std::string& report_path, const std::string& control_directory,
+                         const std::vector<ReportLine>& lines) {
+  const auto read_lines = [&](const LineHandler& on_line) {
+    for (const ReportLine& line : lines) on_line(line);
+    return Status();
+  };
+  if (const std::optional<std::string> path = find_carried_path(report_path))
+    RETURN_IF_ERROR(prepend_lines(*path, read_lines));
+  return update_result_list(control_directory, read_lines);
 }
 
 }  // namespace mayfly

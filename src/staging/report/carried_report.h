@@ -4,11 +4,15 @@
 // its report has to carry their lines. From the first attempt until one succeeds, those lines are
 // in REPORT.carried. All functions block, and do nothing if `report_path` is empty or a stream.
 
-#include <absl/functional/function_ref.h>
-
 #include "staging/report/report_writer.h"
 
 namespace mayfly {
+
+/// Returns the absolute path of the file of `line`.
+std::string get_file_path(const ReportLine& line);
+
+/// See staging/report/withheld_results.h.
+bool is_withheld_result(const ReportLine& line);
 
 /// Adds the verified files of `lines` to the *result list* in `control_directory` of a checkpoint,
 /// if that directory exists. The list has the lines of all attempts, also if their reports are
@@ -27,9 +31,14 @@ std::string make_label_suffix(uint64_t job_id);
 /// Removes the lines of the files that no longer exist from the result list.
 Status prune_result_list(const std::string& control_directory);
 
-/// Ends a successful job. If none of the checkpoints among `transfers` has progress to restore, the
-/// next job is no attempt of this one, and their result lists are removed.
-Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers);
+/// Ends a successful job. If none of the checkpoints of `plan` has progress to restore, the next
+/// job is no attempt of this one unless the scheduler has requeued it, so their result lists are
+/// retired.
+Status retire_unneeded_result_lists(const StageOutPlan& plan);
+
+/// Begins the job `plan`. Makes a retired list the result list again if an earlier start of the
+/// same scheduler job has left it, and otherwise removes it.
+Status restore_retired_result_list(const StageOutPlan& plan, const std::string& control_directory);
 
 /// The `StageOutPlan::drain_id` of an attempt, and that of the one before it, or 0. One of them is
 /// the owner of the checkpoint's manifest when the next attempt begins.
@@ -65,9 +74,8 @@ Status remove_carried_lines(const std::string& report_path);
 Status read_with_carried_lines(const std::string& report_path, const std::string& control_directory,
                                const LineSource& lines, const LineHandler& on_line);
 
-/// Fails with kFileNotClosed if those carried lines have a result that a restart has set aside
-/// although it may have been closed, and whose copy the user has neither moved nor deleted.
-Status check_withheld_results(const std::string& report_path, const std::string& control_directory,
-                              const LineSource& lines, absl::FunctionRef<void()> on_progress);
+/// Adds `lines`, which are the latest, to the carried lines and to the result list.
+Status add_carried_lines(const std::string& report_path, const std::string& control_directory,
+                         const std::vector<ReportLine>& lines);
 
 }  // namespace mayfly

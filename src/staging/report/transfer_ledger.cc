@@ -152,8 +152,9 @@ std::optional<FileRecord> TransferLedger::convert_record(FileRecord record) cons
           is_conflict
               ? fmt::format("{}; this one is saved as {}", kNameConflictMessage, path)
               : fmt::format("{} {}",
-                            is_partial ? "partial: the file is open for writing or damaged, or "
-                                         "its writer died; its bytes are in"
+                            is_partial ? "partial: the file is open for writing or damaged, its "
+                                         "writer died, or it continues an earlier attempt's "
+                                         "result (see --allow-unclosed); its bytes are in"
                                        : "the archive failed; the file is saved as",
                             path),
       .saved_copy = SavedCopy{path, record.size, record.checksum, is_partial || is_conflict}};

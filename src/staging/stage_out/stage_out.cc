@@ -28,8 +28,8 @@ Task<bool> is_intact(WorkerContext& context, const Attempt& attempt, const std::
 void add_interruption_warning(const Attributes& source, FileRecord& record) {
   if (source.interruption == WriteInterruption::kSuperseded) {
     record.warning = kSupersededDeathWarning;
-  } else if (source.interruption != WriteInterruption::kNone) {
-    record.warning = "the file may be incomplete: its writer was killed before closing it";
+  } else if (may_be_incomplete(source)) {
+    record.warning = kUnclosedFileWarning;
   }
 }
 
@@ -47,8 +47,10 @@ class StageOutCopier final : public Copier {
   }
 
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
+    const bool allows_unclosed =
+        job_.transfer.allows_unclosed(join_path(batch.directory_path, entry.name));
     CO_ASSIGN_OR_RETURN(const Attributes source,
-                        co_await writer_.get_stable_attributes({entry.inode}));
+                        co_await writer_.get_stable_attributes({entry.inode}, allows_unclosed));
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await publish_file(batch, entry, source));
     if (!record.error) add_interruption_warning(source, record);
     co_return record;

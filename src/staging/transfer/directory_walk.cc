@@ -5,6 +5,7 @@
 #include "base/task_group.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/control_links.h"
+#include "staging/precopy/evicted_precopies.h"
 
 namespace mayfly::staging {
 namespace {
@@ -59,6 +60,9 @@ class DirectoryWalk {
       record = make_failed_record(path_, EntryType::kDirectory, destination_status_.get_error());
     }
     if (record.error) {
+      if (mode_ == JobMode::kPrecopy)
+        add_unsaved_file_keys(totals_.unsaved_files, attempt_, directory_->get_store_directory(),
+                              path_);
       // A directory that is still in the store may have some.
       if (listing_status.get_code() != ENOENT) ++totals_.kept_precopy_count;
       CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
@@ -171,6 +175,8 @@ class DirectoryWalk {
     } else if (has_destination_) {
       name_status = co_await directory_->claim_name(entry.name);
     }
+    if (mode_ == JobMode::kPrecopy && (!name_status || !destination_status_))
+      add_unsaved_file_keys(totals_.unsaved_files, attempt_, {entry.inode}, path);
     if (is_directory)
       co_return co_await start_subdirectory(std::move(path), {entry.inode},
                                             std::move(selected_paths),

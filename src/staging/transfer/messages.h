@@ -143,7 +143,7 @@ struct Totals {
   std::vector<std::string> special_file_paths;  ///< Of some of them.
   std::vector<std::string> open_file_paths;     ///< Of some of the open files of a pass.
   FailedPaths failed_paths;                     ///< Only of a pass.
-  FailedPaths open_files;                       ///< Only of a pass. See `add_open_file_keys`.
+  FailedPaths unsaved_files;                    ///< Only of a pass. See `add_unsaved_file_keys`.
 
   void add_special_files(uint64_t count, std::span<const std::string> paths) {
     constexpr size_t kMaxPathCount = 8;
@@ -180,7 +180,7 @@ struct Totals {
   void add_totals(const Totals& other) {
     for (const std::string& path : other.open_file_paths) add_open_file_path(path);
     for (const uint64_t key : other.failed_paths.keys) failed_paths.add_key(key);
-    for (const uint64_t key : other.open_files.keys) open_files.add_key(key);
+    for (const uint64_t key : other.unsaved_files.keys) unsaved_files.add_key(key);
     found_file_count += other.found_file_count;
     found_directory_count += other.found_directory_count;
     skipped_file_count += other.skipped_file_count;

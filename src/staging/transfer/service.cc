@@ -3,6 +3,7 @@
 #include "staging/archive/archive_source.h"
 #include "staging/checkpoint/watching_file_system.h"
 #include "staging/job/plan_guard.h"
+#include "staging/precopy/recreated_results.h"
 #include "staging/transfer/node_queries.h"
 
 namespace mayfly {
@@ -78,9 +79,9 @@ struct StagingService::Components {
   staging::Coordinator coordinator{environment, worker};
   staging::PlanGuard plan_guard{environment, worker, coordinator};
   staging::NodeQueries queries{environment, plan_guard};
-  std::unique_ptr<FileSystem> application_file_system =
-      staging::create_watching_file_system(environment.file_system, worker.get_context().watches,
-                                           [this] { return queries.query_plan(); });
+  std::unique_ptr<FileSystem> recreation_watcher = staging::create_recreation_watcher(environment);
+  std::unique_ptr<FileSystem> application_file_system = staging::create_watching_file_system(
+      *recreation_watcher, worker.get_context().watches, [this] { return queries.query_plan(); });
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 

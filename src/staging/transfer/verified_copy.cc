@@ -7,6 +7,7 @@ namespace mayfly::staging {
 
 bool VerifiedCopy::is_current(const Attributes& source, const Transfer& transfer) const {
   if (transfer.computes_sha256 && source.type == FileType::kRegular && sha256.empty()) return false;
+  if (source.has_writer) return false;
   return store_version == source.version || is_bug_planted("staging_ignores_version");
 }
 
@@ -35,6 +36,10 @@ std::optional<VerifiedCopy> PublishedCopies::find_copy(const Attributes& source,
   const auto found = copies_.find({source.id, hash_name(path)});
   if (found == copies_.end() || !found->second.is_current(source, transfer)) return std::nullopt;
   return found->second;
+}
+
+bool PublishedCopies::has_copy(FileId file, std::string_view path) const {
+  return copies_.contains({file, hash_name(path)});
 }
 
 void PublishedCopies::add_copy(FileId file, std::string_view path, VerifiedCopy copy) {

@@ -32,6 +32,10 @@ inline constexpr std::string_view kSupersededDeathWarning =
     "the file may be incomplete: a writer died before closing it, and a later one did not truncate "
     "it";
 
+/// The same for a file with any other mark, or with a writer.
+inline constexpr std::string_view kUnclosedFileWarning =
+    "the file may be incomplete: its writer had not closed it";
+
 /// Returns how many copies fit into a table that has an eighth of staging's `memory_bytes`.
 constexpr size_t get_copy_table_capacity(uint64_t memory_bytes) { return memory_bytes / 8 / 256; }
 
@@ -45,6 +49,8 @@ class PublishedCopies {
   /// attributes.
   std::optional<VerifiedCopy> find_copy(const Attributes& source, std::string_view path,
                                         const Transfer& transfer) const;
+  /// Returns whether any version of `file` has been published as `path`.
+  bool has_copy(FileId file, std::string_view path) const;
   void add_copy(FileId file, std::string_view path, VerifiedCopy copy);
 
  private:

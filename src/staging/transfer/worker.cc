@@ -113,11 +113,10 @@ Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Co
         co_await copy_batch(attempt, *part_copier, parts[index]);
     for (const FileRecord& record : records) {
       totals.add_record(record, attempt.get_job());
-      if (record.error_code != kFileNotClosed) continue;
+      if (!record.error) continue;
       const ListedEntry& entry = *std::ranges::find(
           parts[index].entries, get_last_component(record.path), &ListedEntry::name);
-      add_open_file_keys(totals.open_files, {entry.inode}, entry.name,
-                         attempt.get_job().pass.number);
+      add_unsaved_file_keys(totals.unsaved_files, attempt, {entry.inode}, record.path);
     }
     co_return attempt.check_active();
   });

@@ -123,8 +123,7 @@ def test_unchanged_input_does_not_stand_for_a_withheld_result(store, spawn_job, 
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_resumed_job_may_rename_its_temporary_result(store, spawn_job, tmp_path, request,
-                                                     is_killed):
+def test_resumed_job_may_rename_its_temporary_result(store, spawn_job, tmp_path, is_killed):
     job = spawn_job("""
 file = open("results/out.tmp", "w")
 subprocess.run(["echo", "half"], stdout=file)
@@ -133,7 +132,6 @@ time.sleep(300)""", "--checkpoint-marker", "DONE")
     wait_for_marker(tmp_path, "1")
     if is_killed:
         kill_job(store, job)
-        request.applymarker(expect_failure("no report line shows that out.tmp was written again"))
     else:
         job.terminate()
         job.communicate(timeout=120)
@@ -160,7 +158,7 @@ time.sleep(300)""", "--checkpoint-marker", "DONE")
     job = spawn_job('Path("results/out").write_text("whole")')
     _, errors = job.communicate(timeout=120)
     assert (tmp_path / "results/out").read_text() == "whole"
-    request.applymarker(expect_failure("a dead writer's precopy counts as a withheld result"))
+    request.applymarker(expect_failure("a kill can precede the removal's record", strict=False))
     assert job.returncode == 0, errors
 
 
@@ -181,7 +179,6 @@ time.sleep(300)""", "--checkpoint-marker", "DONE")
     assert (tmp_path / "results/table").exists()
 
 
-@expect_failure("after a final stage-out, a file that was open only gets a warning")
 def test_resumed_job_fails_for_a_reopened_result_of_a_terminated_job(spawn_job, tmp_path):
     job = spawn_job("""
 os.execlp("bash", "bash", "-ec", "echo closed > table; exec 3>> table; echo row >&3; "
@@ -195,7 +192,6 @@ os.execlp("bash", "bash", "-ec", "echo closed > table; exec 3>> table; echo row 
     assert (tmp_path / "results/table").exists() or job.returncode == 123
 
 
-@expect_failure("only a later mtime shows that a withheld result was written again")
 def test_resumed_job_may_write_a_withheld_result_with_an_old_mtime(store, spawn_job, tmp_path):
     job = spawn_job(INHERITING_CHILD, "--checkpoint-marker", "DONE")
     wait_for_marker(tmp_path, "1")

@@ -12,6 +12,8 @@ from support.store import wait_for_exit
 from support.system import BIN_DIRECTORY, wait_until
 from staging.test_archive_faults import archive  # noqa: F401 (a fixture)
 
+ALLOW_TABLE = ["--allow-unclosed", "table"]
+
 
 def get_job_options(directory):
     return ["--stage-out", "/results", directory / "results", "--report", directory / "report",
@@ -143,23 +145,25 @@ def test_restart_does_not_publish_open_results(store, run_attempt, report, tmp_p
     for _ in range(2):
         errors = store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec", script,
                                expected_code=123).stderr
-        assert "the archive lacks 2 results" in errors
+        assert "the archive lacks 4 results" in errors
 
     assert (results / "mapped").read_bytes() == b"yesterday"
     assert not (results / "inherited").exists()
     [directory] = results.glob(".mayfly-partial/*-unpublished")
     assert (directory / "inherited").read_bytes() == b"whole"
-    assert (directory / "redirected").read_bytes() == b"half\n"
+    assert [path.read_bytes() for path in results.glob(".mayfly-partial/*/redirected")] == [
+        b"half\n"]
     warnings = store.run_cli("verify", report, expected_code=1).stderr
     assert f'"{directory}/mapped": not published' in warnings
     assert f'"{directory}/inherited": not published' in warnings
     assert "redirected" not in warnings
 
     (directory / "inherited").rename(results / "inherited")
-    (directory / "mapped").unlink()
-    run_attempt("", 0)
-    warnings = store.run_cli("verify", report).stderr
     assert f'"{directory}/synced": not published' in warnings
+    for name in "mapped", "synced", "empty":
+        (directory / name).unlink()
+    run_attempt("", 0)
+    assert "warning" not in store.run_cli("verify", report).stderr
 
 
 def test_finished_job_that_runs_again_keeps_its_report(store, run_attempt, report):
@@ -174,7 +178,8 @@ def test_resumed_job_that_appends_keeps_the_earlier_rows(store, run_attempt, rep
                                                          is_killed):
     results = tmp_path / "results"
     run_attempt("table other", 1)
-    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path),
+                          *ALLOW_TABLE, "--", "sh",
                           "-ec", f"""cd $MAYFLY_ROOT; mkdir results; echo again > results/other
                           echo row >> results/table; echo new >> results/log; echo written
                           {"while kill -0 $PPID; do sleep 0.2; done" if is_killed else ""}""")
@@ -195,7 +200,8 @@ def test_resumed_job_that_appends_keeps_the_earlier_rows(store, run_attempt, rep
 
 def test_restart_keeps_an_earlier_result_that_equals_the_appended_one(store, run_attempt, tmp_path):
     run_attempt("table", 1)
-    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path),
+                          *ALLOW_TABLE, "--", "sh",
                           "-ec", """cd $MAYFLY_ROOT; mkdir results; echo table >> results/table
                           echo > state/second; while kill -0 $PPID; do sleep 0.2; done""")
     wait_until((tmp_path / "state/second").exists)
@@ -209,7 +215,7 @@ def test_restart_keeps_an_earlier_result_that_equals_the_appended_one(store, run
 def test_resumed_job_that_updates_a_result_keeps_the_earlier_one(store, run_attempt, tmp_path,
                                                                  command):
     run_attempt("table", 1)
-    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+    store.run_job(2, *get_job_options(tmp_path), *ALLOW_TABLE, "--", "sh", "-ec",
                   f"cd $MAYFLY_ROOT; mkdir results; cd results; {command}")
     [kept] = tmp_path.glob("results/.mayfly-partial/*-replaced/table")
     assert kept.read_text() == "table\n"
@@ -219,6 +225,7 @@ def test_resumed_job_that_updates_a_result_keeps_the_earlier_one(store, run_atte
 def test_resumed_job_destroys_a_result_only_by_a_truncating_open(store, run_attempt, tmp_path,
                                                                  options):
     run_attempt("plain exclusive both truncated", 1)
+    options = [*options, "--allow-unclosed", "plain"]
     store.run_job(2, *get_job_options(tmp_path), *options, "--", sys.executable, "-c", """
 import os
 os.chdir(os.environ["MAYFLY_ROOT"])
@@ -335,17 +342,20 @@ def test_finished_job_with_an_empty_subdirectory_is_not_carried(store, report, t
     assert run_script("echo > results/e") == ["d", "e"]
 
 
-def test_requeued_job_that_has_emptied_its_checkpoint_keeps_its_report(store, run_attempt, report,
-                                                                       tmp_path, monkeypatch,
-                                                                       request):
+@pytest.mark.parametrize("job_id, restart_count, expected", [
+    ("7", "2", ["a", "b"]), ("7", "1", ["b"]), ("8", "2", ["b"])])
+def test_only_a_requeued_job_that_has_emptied_its_checkpoint_keeps_its_report(
+        store, run_attempt, report, tmp_path, job_id, restart_count, expected):
+    def run_script(script, job_id, restart_count):
+        store.environment |= {"SLURM_JOB_ID": job_id, "SLURM_RESTART_COUNT": restart_count}
+        store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                      f"cd $MAYFLY_ROOT; mkdir results; {script}")
+
     run_attempt("a", 1)
-    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
-                  "cd $MAYFLY_ROOT; mkdir results; rm state/done")
-    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
-    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec", "mkdir $MAYFLY_ROOT/results")
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="an emptied checkpoint ends the series"))
-    assert list_verified_files(report) == ["a"]
+    run_script("rm state/done", "7", "1")
+    run_script("echo > results/b", job_id, restart_count)
+    assert list_verified_files(report) == expected
+    store.run_cli("verify", report)
 
 
 def test_job_that_records_its_progress_with_directories_is_carried(store, run_attempt, report,

@@ -56,9 +56,12 @@ def test_unchanged_input_does_not_replace_a_result(run_attempt, tmp_path, has_ki
 
 def test_input_that_two_attempts_change_keeps_both_versions(run_attempt, tmp_path):
     run_attempt("echo first >> a", 1)
-    run_attempt("echo second >> a", 0)
+    run_attempt("echo second >> a", 123)
+    assert (tmp_path / "results/a").read_text() == "raw\nfirst\n"
+    run_attempt("echo second >> a", 0, ["--allow-unclosed", "a"])
     assert (tmp_path / "results/a").read_text() == "raw\nsecond\n"
-    assert read_replaced_results(tmp_path) == {"a": "raw\nfirst\n"}
+    [kept] = tmp_path.glob("results/.mayfly-partial/*-replaced-at-restart/a")
+    assert kept.read_text() == "raw\nfirst\n"
 
 
 def test_input_that_the_user_has_corrected_is_staged_out(run_attempt, tmp_path):
@@ -136,8 +139,9 @@ def test_large_equal_copy_of_the_input_with_a_later_mtime_is_no_result(run_attem
 @pytest.mark.parametrize("suffix", ["", "/sub"])
 def test_stage_out_command_keeps_an_appended_result(run_attempt, tmp_path, suffix):
     run_attempt("mkdir sub; echo first >> sub/table", 1)
-    run_attempt(f"""mkdir sub; echo second >> sub/table
-                    {EXECUTABLE} stage-out /work{suffix} {tmp_path}/results{suffix}""", 0)
+    command = f"{EXECUTABLE} stage-out /work{suffix} {tmp_path}/results{suffix}"
+    run_attempt(f"""mkdir sub; echo second >> sub/table; if {command}; then exit 1; fi
+                    {command} --allow-unclosed table""", 0)
     assert (tmp_path / "results/sub/table").read_text() == "second\n"
     assert read_replaced_results(tmp_path) == {"table": "first\n"}
 

@@ -196,6 +196,7 @@ PARTIAL = {
         '''{ sh -c 'echo data; kill -$KILL_SIGNAL $$'; :; } > "$0"; :'''),
     "empty_redirection": lambda: run_shell('''sh -c 'kill -$KILL_SIGNAL $$' > "$0"; :'''),
     "reopened": lambda: (run_child(lambda: (write(), die())), os.close(create())),
+    "rewritten": lambda: (run_child(lambda: (write(), die())), os.close(write())),
 }
 COMPLETE = {
     "closed": lambda: (os.close(write()), die()),
@@ -212,7 +213,6 @@ COMPLETE = {
     "threaded_exit": lambda: (write(), start_idle_threads(), run_thread(lambda: os._exit(0))),
     "exec": lambda: (write(), os.execvp("sh", ["sh", "-c", "kill -9 $$"])),
     "killed_child": write_beside_killed_child,
-    "rewritten": lambda: (run_child(lambda: (write(), die())), os.close(write())),
     "truncated": lambda: (run_child(lambda: (write(), die())), os.close(create(os.O_WRONLY
                                                                                | os.O_TRUNC))),
 }
@@ -290,7 +290,6 @@ for record in [b"1", b"2", b"3"]:
         time.sleep(0.02)
 """
 
-SUPERSEDED_PATHS = {"complete/rewritten"}
 NEW_PID_NAMESPACE = ["unshare", "--pid", "--fork", "--kill-child"]
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="PID namespaces need root")
 INTERFACES = pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
@@ -314,40 +313,57 @@ def run_cases(store, tmp_path, options, number, command_code, expected_code):
 
 
 @INTERFACES
-def test_successful_job_publishes_files_of_terminated_writers(store, tmp_path, options):
-    result, paths, killed_paths = run_cases(store, tmp_path, options, signal.SIGTERM, 0, 0)
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_pattern_publishes_files_of_killed_writers(store, tmp_path, options, number):
+    options = [*options, "--allow-unclosed", "/partial"]
+    result, paths, killed_paths = run_cases(store, tmp_path, options, number, 0, 0)
     assert find_results(tmp_path / "archive") == paths
     report = read_report(tmp_path / "report")
-    assert {path for path in paths if "warning" in report[path]} == killed_paths | SUPERSEDED_PATHS
-    pattern = r'warning: ".*/archive/(.*)": the file may be incomplete: its writer was killed'
+    assert {path for path in paths if "warning" in report[path]} == killed_paths
+    pattern = r'warning: ".*/archive/(.*)": the file may be incomplete'
     for output in [result.stderr, store.run_cli("verify", tmp_path / "report").stderr]:
         assert sorted(re.findall(pattern, output)) == sorted(killed_paths)
 
 
 @INTERFACES
-def test_only_termination_requests_replace_a_result(store, tmp_path, options):
-    requests, crashes = ["TERM", "INT", "HUP", "PIPE"], ["KILL", "SEGV", "ABRT", "BUS", "USR1"]
+def test_only_the_pattern_lets_a_killed_writer_replace_a_result(store, tmp_path, options):
+    allowed, others = ["HUP", "BUS"], ["TERM", "INT", "PIPE", "KILL", "SEGV", "ABRT", "USR1"]
     archive = tmp_path / "archive"
     archive.mkdir()
-    for name in requests + crashes:
+    for name in allowed + others:
         (archive / name).write_text("old\n")
     script = """cd $MAYFLY_ROOT; mkdir out; ulimit -c 0
                 for name; do
                   env --default-signal sh -c 'exec > out/$0; echo half; kill -s $0 $$' $name
                 done; true"""
-    store.run_job(2, *options, "--stage-out", "/out", archive, "--", "sh", "-c", script, "sh",
-                  *requests, *crashes, expected_code=123)
+    store.run_job(2, *options, "--stage-out", "/out", archive, "--allow-unclosed", "?U?", "--",
+                  "sh", "-c", script, "sh", *allowed, *others, expected_code=123)
     assert {path.name: path.read_text() for path in archive.glob("[!.]*")} == (
-        dict.fromkeys(requests, "half\n") | dict.fromkeys(crashes, "old\n"))
+        dict.fromkeys(allowed, "half\n") | dict.fromkeys(others, "old\n"))
+
+
+def test_pattern_publishes_each_state_of_an_open_file(start_store, tmp_path):
+    store = start_store(2)
+    arguments = ["stage-out", "/", tmp_path / "archive", "--report", tmp_path / "report"]
+    script = 'exec 3<> "$0"; while read line; do printf $line 1<> "$0"; echo; done'
+    with subprocess.Popen(["sh", "-c", script, store.mounts[1] / "log"], bufsize=0,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        for contents in b"first", b"later":
+            writer.stdin.write(contents + b"\n")
+            writer.stdout.readline()
+            store.run_cli(*arguments, "--allow-unclosed", "other", expected_code=1)
+            store.run_cli(*arguments, "--allow-unclosed", "log")
+            assert (tmp_path / "archive/log").read_bytes() == contents
+            assert "may be incomplete" in read_report(tmp_path / "report")["log"]["warning"]
 
 
 @INTERFACES
 @pytest.mark.parametrize("number, command_code", [
-    (signal.SIGKILL, 0), (signal.SIGKILL, 3), (signal.SIGTERM, 3)])
+    (signal.SIGKILL, 0), (signal.SIGKILL, 3), (signal.SIGTERM, 0), (signal.SIGTERM, 3)])
 def test_only_files_of_killed_writers_are_partial(store, tmp_path, options, number, command_code):
     result, paths, partial_paths = run_cases(store, tmp_path, options, number, command_code, 123)
-    assert set(re.findall(r'warning: ".*/archive/(.*)": ', result.stderr)) == SUPERSEDED_PATHS
-    assert result.stderr.count("warning") == len(SUPERSEDED_PATHS)
+    assert "warning" not in result.stderr
+    store.run_cli("verify", tmp_path / "report", expected_code=1)
     # A failed job keeps the precopy of a version that was closed before its writer's death.
     assert {path for path in find_results(tmp_path / "archive")
             if not path.endswith(".precopy")} == paths - partial_paths
@@ -363,7 +379,7 @@ def test_recovery_warns_about_a_file_that_a_later_writer_has_closed(store, tmp_p
     script = """cd $MAYFLY_ROOT; mkdir out; sh -c 'exec > out/slabs; printf ha; kill -9 $$'
                 echo whole >> out/slabs; echo written; while kill -0 $PPID; do sleep 0.2; done"""
     job = store.spawn_cli("run", *store.get_options(2), "--no-preload", "--stage-out", "/out",
-                          archive, "--", "sh", "-c", script)
+                          archive, "--allow-unclosed", "slabs", "--", "sh", "-c", script)
     assert job.stdout.readline() == "written\n"
     wait_until_saved(archive, {"slabs": b"hawhole\n"})
     kill_job(store, job)

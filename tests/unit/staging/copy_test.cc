@@ -390,6 +390,8 @@ TEST_F(StageOutTest, SkippedFileKeepsTheWarningOfItsPublication) {
   get_archive().add_tree("/output", {{"table", {.attributes = {0644}, .contents = "first"}}});
   Transfer transfer{Direction::kStageOut, "/output", "/data/table"};
   transfer.replaced_directory = "/replaced";
+  EXPECT_FALSE(run_transfer(transfer));
+  transfer.allowed_unclosed.rules.push_back({false, "table"});
   for (int count = 0; count < 2; ++count) {
     ASSERT_TRUE(check_success(run_transfer(transfer)));
     EXPECT_THAT(get_files().read_report().at(0).record.warning, HasSubstr("/replaced/table"));

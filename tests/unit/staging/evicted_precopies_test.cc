@@ -95,6 +95,47 @@ TEST_P(EvictedPrecopiesTest, RecoveryOmitsDeletedFilesAndKeepsThoseThatAreOpenAg
   EXPECT_EQ(recover_results(), expected_);
 }
 
+TEST_P(EvictedPrecopiesTest, RecoveryOmitsDeletedDirectoriesAndFilesWithTheNameOfAnOpenFile) {
+  for (const std::string& name : list_names("directory")) {
+    ASSERT_TRUE(run_on_survivor(make_store_directory(get_survivor(), "/results/" + name)));
+    ASSERT_TRUE(write_file("/results/" + name + "/kept0", name));
+  }
+  commit_step();
+  get_nodes().crash_node(kEvictedNode);
+  get_archive().set_faults({.is_read_only = true});
+  overwrite_without_close("kept0");
+  for (const std::string& name : list_names("directory")) {
+    remove_result(name + "/kept0");
+    remove_result(name);
+  }
+  get_archive().set_faults({});
+  for (int count = 0; count < 3; ++count) commit_step();
+  const auto tree = recover_copy("/output").get_tree("/output");
+  for (const std::string& name : list_names("directory")) EXPECT_FALSE(tree.contains(name)) << name;
+  EXPECT_EQ(recover_results(), expected_);
+}
+
+/// With a checkpoint, the failure would prevent the commit that releases the deleted files.
+class UnsavedResultTest : public EvictedPrecopiesTest {};
+
+TEST_P(UnsavedResultTest, RecoveryOmitsDeletedFilesWhileAnotherResultCannotBeSaved) {
+  get_archive().set_faults({.corrupts_read = [](uint64_t size) { return size > kKiB; }});
+  ASSERT_TRUE(write_file("/results/large", std::string(2 * kKiB, 'x')));
+  // Their earlier versions are all that the archive can have.
+  for (const std::string& name : list_names("renamed")) {
+    ASSERT_TRUE(write_file("/results/" + name, std::string(2 * kKiB, 'x')));
+    rename_result(name, name + ".large");
+  }
+  get_nodes().crash_node(kEvictedNode);
+  for (const std::string& name : list_names("deleted")) {
+    remove_result(name);
+    expected_.erase(name);
+  }
+  get_simulation().run_for(1min);
+  EXPECT_EQ(recover_results(), expected_);
+}
+
+INSTANTIATE_TEST_SUITE_P(NoCheckpoint, UnsavedResultTest, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(Checkpoint, EvictedPrecopiesTest, testing::Bool());
 
 }  // namespace

@@ -26,12 +26,15 @@ enum class Death : uint8_t { kCrash, kTermination, kNode, kNodeAfterFlush };
 /// A job that has restored `old_generation`, and has closed the result "whole".
 class InterruptedJob : public DrainCluster {
  public:
-  InterruptedJob() {
+  /// With `allows_unclosed`, `--allow-unclosed` matches the result "half".
+  explicit InterruptedJob(bool allows_unclosed = false) {
     for (const auto& [name, contents] : old_generation) {
       get_archive().add_tree("/saved", {{name, {.attributes = {0644, 1}, .contents = contents}}});
     }
     MAYFLY_CHECK(run_transfer(make_restore_transfer(checkpoint_transfer)).is_ok());
-    MAYFLY_CHECK(start_job({results_transfer, checkpoint_transfer}).is_ok());
+    Transfer results = results_transfer;
+    if (allows_unclosed) results.allowed_unclosed.rules.push_back({false, "half"});
+    MAYFLY_CHECK(start_job({results, checkpoint_transfer}).is_ok());
     MAYFLY_CHECK(
         run_on_survivor(get_survivor().make_directory(kRootDirectory, "results", 0755)).is_ok());
     MAYFLY_CHECK(write_file("/results/whole", "whole").is_ok());
@@ -142,8 +145,8 @@ TEST_P(InterruptedWritesTest, ResultOfAFailedJobIsPartial) {
   });
 }
 
-TEST(KilledWriterTest, ResultOfATerminatedWriterGetsItsNameAfterTheLossOfANode) {
-  InterruptedJob job;
+TEST(KilledWriterTest, AllowedResultGetsItsNameAfterTheLossOfANode) {
+  InterruptedJob job(/*allows_unclosed=*/true);
   job.interrupt_result(Death::kTermination);
   job.get_nodes().crash_node({2});
   job.get_simulation().run_for(10s);
@@ -162,22 +165,34 @@ TEST(KilledWriterTest, CrashOutweighsATerminationInEitherOrder) {
   }
 }
 
-TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobGetsItsNameUnlessItsWriterCrashed) {
+TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobIsPartial) {
   InterruptedJob job;
   job.interrupt_result(GetParam());
-  if (GetParam() != Death::kTermination) {
-    EXPECT_FALSE(job.finish_job());
-    EXPECT_TRUE(job.has_partial_result());
-    return;
-  }
+  EXPECT_FALSE(job.finish_job());
+  EXPECT_TRUE(job.has_partial_result());
+}
+
+TEST_P(InterruptedWritesTest, LaterWriteWithoutATruncateLeavesTheResultPartial) {
+  InterruptedJob job;
+  job.interrupt_result(GetParam());
+  job.extend_file("/results/half", "lf");
+  EXPECT_FALSE(job.recover_copy("/output").get_tree("/output").contains("half"));
+  EXPECT_FALSE(job.finish_job());
+  EXPECT_EQ(job.read_archive("/output"), (Contents{{"whole", "whole"}}));
+  EXPECT_EQ(job.read_archive("/output/.mayfly-partial/job"), (Contents{{"half", "half"}}));
+}
+
+TEST_P(InterruptedWritesTest, AllowedResultGetsItsNameAndAWarning) {
+  InterruptedJob job(/*allows_unclosed=*/true);
+  job.interrupt_result(GetParam());
   EXPECT_TRUE(check_success(job.finish_job()));
   EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
   EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
 }
 
-TEST_P(InterruptedWritesTest, LaterWriteWithoutATruncateLeavesAWarning) {
+TEST_P(InterruptedWritesTest, AllowedResultKeepsItsWarningAfterALaterWrite) {
   const auto has_warning = [] {
-    InterruptedJob job;
+    InterruptedJob job(/*allows_unclosed=*/true);
     job.interrupt_result(GetParam());
     job.extend_file("/results/half", "lf");
     EXPECT_TRUE(check_success(job.finish_job()));
@@ -196,14 +211,14 @@ TEST_P(InterruptedWritesTest, SyncedResultIsPartialAndNotRecovered) {
     return !job.recover_copy("/output").get_tree("/output").contains("half") &&
            !job.finish_job(has_command_succeeded) && job.has_partial_result();
   };
-  EXPECT_EQ(is_partial(true), GetParam() != Death::kTermination);
+  EXPECT_TRUE(is_partial(true));
   EXPECT_TRUE(is_partial(false));
   planted_bug = "synced_writer_counts_as_closed";
-  EXPECT_FALSE(is_partial(GetParam() != Death::kTermination));
+  EXPECT_FALSE(is_partial(true));
 }
 
-TEST(KilledWriterTest, SyncedResultOfASuccessfulJobGetsItsNameAndAWarning) {
-  InterruptedJob job;
+TEST(KilledWriterTest, AllowedSyncedResultGetsItsNameAndAWarning) {
+  InterruptedJob job(/*allows_unclosed=*/true);
   job.interrupt_synced_file(Death::kTermination, "/results/half");
   EXPECT_TRUE(check_success(job.finish_job()));
   EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));

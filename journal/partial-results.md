@@ -1,0 +1,38 @@
+# Results that may be incomplete
+
+## Problem
+
+Four kinds of files were `ok` with a warning, and verified: those of terminated writers, those that a later writer had
+changed after a death, a resumed job's `>>`, and results that a terminated attempt had left open. A script sees only the exit
+code. The opposite fault existed too: after a kill, a temporary file that the resumed job wrote again and renamed failed that job.
+
+## Decision
+
+Each of them is partial, and `--allow-unclosed` is the only way to publish it. The signal and COMMAND's exit code no longer matter.
+
+### Telling an abandoned temporary file from a missing result
+
+Both are open at the commit. Only the resumed job's behaviour differs: it creates the temporary file's path again.
+
+| Option | Verdict |
+|---|---|
+| Guess from the earlier attempt: a close of some descriptor, the size, how it ended | The old way. It erred in both directions |
+| A later report line with a later mtime | Misses `out.tmp`, which never gets a line, and `cp -p`. It remains as a fallback for a node's death |
+| Restore the open results into the store, marked as interrupted | Exact, and would also continue `>>`. Not built: a program's `mkdir results` would fail, and the files would collide with stage-ins |
+| Record its first path in each inode | Not built: it costs every create, and a create does not have its directory's path |
+| **The nodes watch the withheld paths** | Chosen. Without a withheld result, a create tests one empty map |
+
+The leader dismisses a copy by renaming it. A carried line already ends with its copy, so no format changes, and the fact
+outlasts a kill of the resumed attempt. The pattern is applied at the restart instead of the precopy, because a user learns
+that it is needed from a failed restart.
+
+A result with unsynced writes had no precopy at all, and only a message named it. It is now copied once, so that it is withheld.
+A file that was never closed or synced has none: no checkpoint can rely on it, and `mkstemp` names would fail every restart.
+
+### Telling a continuation from a replacement
+
+One bit said that the creator had not used `O_TRUNC`. Failing all such files was rejected without a trial: `cp`, `mkstemp`,
+`MPI_File_open` and Fortran's `open` all set it, and a restart often repeats an output step. The inode now has a `FileOrigin`.
+A file is partial if earlier bytes would have survived on a persistent disk: it began with an append, or it is shorter than the
+file that it would have overwritten. A program that finds the file missing and creates it by other means, as h5py does in mode
+`a`, cannot be told from one that replaces it. Unless it uses `O_TRUNC`, the earlier file is kept, with a warning.

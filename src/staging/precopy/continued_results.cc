@@ -1,0 +1,46 @@
+#include "staging/precopy/continued_results.h"
+
+#include "staging/transfer/paths.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// Returns whether bytes of `earlier` would have remained if it had been restored.
+bool lacks_earlier_bytes(const Attributes& source, const ArchiveAttributes& earlier) {
+  // A node that has died since may have published `source` itself.
+  if (earlier.type != EntryType::kRegular ||
+      (earlier.size == source.size && earlier.preserved.mtime_ns == source.mtime_ns))
+    return false;
+  return earlier.size > (source.origin == FileOrigin::kUntruncated ? source.size : 0);
+}
+
+}  // namespace
+
+Task<Status> check_continuation(const WorkerContext& context, const Attempt& attempt,
+                                std::string path, Attributes source, bool replaces_result) {
+  using enum FileOrigin;
+  const Transfer& transfer = attempt.get_job().transfer;
+  const std::string relative_path = strip_directory(path, transfer.archive_directory);
+  if (source.origin == kTruncated || source.origin == kExclusive ||
+      transfer.allows_unclosed(relative_path) || context.published_copies.has_copy(source.id, path))
+    co_return {};
+  std::vector<std::string> earlier_paths;
+  if (replaces_result) earlier_paths.push_back(path);
+  for (const std::string& directory : transfer.withheld_directories) {
+    if (source.origin != kExtended) earlier_paths.push_back(join_path(directory, relative_path));
+  }
+  for (const std::string& earlier_path : earlier_paths) {
+    const Result<ArchiveAttributes> earlier = co_await attempt.call_archive(
+        [&](Archive& archive) { return archive.get_attributes(earlier_path); });
+    if (earlier.get_code() == ENOENT || earlier.get_code() == ENOTDIR) continue;
+    CO_RETURN_IF_ERROR(earlier);
+    if (!lacks_earlier_bytes(source, *earlier)) continue;
+    co_return make_error(kFileNotClosed,
+                         "the resumed job has continued the file without the earlier attempt's "
+                         "bytes, which are in {:?}",
+                         earlier_path);
+  }
+  co_return {};
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,43 @@
+#pragma once
+
+// A resumed job that creates the path of a withheld result (see staging/report/withheld_results.h)
+// anew does not rely on that result. It may rename or remove the new file before any pass finds it,
+// so the nodes watch for the creation. If one dies with that knowledge, the result stays withheld.
+
+#include <map>
+
+#include "staging/job/drain_context.h"
+
+namespace mayfly::staging {
+
+/// Returns a decorator of `environment.file_system` that serves `RecreatedResults`.
+std::unique_ptr<FileSystem> create_recreation_watcher(const StagingEnvironment& environment);
+
+/// The drain leader's part, for one stage-out.
+class RecreatedResults {
+ public:
+  using ArchiveCaller = std::function<Task<Status>(std::function<Status(Archive&)>)>;
+
+  /// The arguments must outlive the object.
+  RecreatedResults(const DrainContext& context, const Transfer& stage_out)
+      : context_(context), stage_out_(stage_out) {}
+
+  /// Makes all nodes watch the withheld results, and dismisses those that one has seen created. The
+  /// next call repeats what fails.
+  Task<> poll_nodes(ArchiveCaller call_archive);
+
+  /// Returns whether COMMAND may start.
+  bool is_ready() const { return stage_out_.withheld_directories.empty() || has_polled_; }
+
+ private:
+  using CopyPaths = std::map<std::string, std::vector<std::string>>;
+
+  Result<CopyPaths> read_copy_paths() const;
+
+  const DrainContext& context_;
+  const Transfer& stage_out_;
+  std::optional<CopyPaths> copy_paths_;  ///< By store path.
+  bool has_polled_ = false;
+};
+
+}  // namespace mayfly::staging

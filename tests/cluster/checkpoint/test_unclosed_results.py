@@ -1,0 +1,144 @@
+"""A result that an earlier attempt had not closed, or that a resumed job continues, is partial."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.precopies import kill_job
+from support.staging import read_report
+
+PROGRAM = Path(__file__).with_name("unclosed_results_program.py")
+ALLOW_UNCLOSED = ["--allow-unclosed", "table"]
+ENDINGS = pytest.mark.parametrize("ending", ["kill", "terminate"])
+
+
+@pytest.fixture
+def run_attempt(store, tmp_path):
+    """Returns a function that runs a step of `PROGRAM`, and returns the job's standard error.
+    `ending` is the expected exit code, or how the job is ended after its commit."""
+    def run_job(step, ending, *options):
+        job = store.spawn_cli(
+            "run", *store.get_options(2), "--stage-out", "/results", tmp_path / "results", *options,
+            "--checkpoint", "/state", tmp_path / "state", "--checkpoint-marker", "DONE", "--report",
+            tmp_path / "report", "--", sys.executable, PROGRAM, tmp_path, step, ending)
+        if isinstance(ending, str):
+            assert job.stdout.readline() == "committed\n"
+        if ending == "kill":
+            return kill_job(store, job)
+        if ending == "terminate":
+            job.terminate()
+        _, errors = job.communicate(timeout=120)
+        assert ending == "terminate" or job.returncode == ending, errors
+        return errors
+    return run_job
+
+
+def read_kept_contents(directory):
+    return {path.read_text() for path in directory.glob("results/.mayfly-partial/**/*")
+            if path.is_file()}
+
+
+@pytest.mark.parametrize("step, ending", [
+    ("leave_to_idle_child", "kill"), ("reopen_and_crash", "kill"), ("sync", "kill"),
+    ("sync", "terminate"), ("write_after_sync", "kill"), ("write_after_sync", "terminate"),
+    ("append_through_duplicate", "kill"), ("append_through_duplicate", "terminate"),
+    ("supersede_crashed_writer", "kill")])
+def test_resumed_job_fails_until_the_pattern_publishes_the_result(store, run_attempt, tmp_path,
+                                                                  step, ending):
+    run_attempt(step, ending)
+    for _ in range(2):
+        assert "-unpublished/table" in run_attempt("do_nothing", 123)
+        assert not (tmp_path / "results/table").exists()
+        store.run_cli("verify", tmp_path / "report", expected_code=1)
+    for options in ALLOW_UNCLOSED, []:
+        run_attempt("do_nothing", 0, *options)
+        assert (tmp_path / "results/table").read_text() == "first second"
+        assert list(read_report(tmp_path / "report")) == ["table"]
+        assert "may be incomplete" in store.run_cli("verify", tmp_path / "report").stderr
+
+
+@ENDINGS
+def test_job_with_the_pattern_resumes_with_its_open_result(store, run_attempt, tmp_path, ending):
+    run_attempt("sync", ending, *ALLOW_UNCLOSED)
+    run_attempt("do_nothing", 0, *ALLOW_UNCLOSED)
+    assert (tmp_path / "results/table").read_text() == "first second"
+    assert "may be incomplete" in read_report(tmp_path / "report")["table"]["warning"]
+    store.run_cli("verify", tmp_path / "report")
+
+
+def test_pattern_replaces_the_closed_version_and_keeps_it(store, run_attempt, tmp_path):
+    run_attempt("sync_an_append", "kill")
+    run_attempt("do_nothing", 123)
+    assert (tmp_path / "results/table").read_text() == "first"
+    run_attempt("do_nothing", 0, *ALLOW_UNCLOSED)
+    assert (tmp_path / "results/table").read_text() == "first second"
+    assert "first" in read_kept_contents(tmp_path)
+    store.run_cli("verify", tmp_path / "report")
+
+
+@ENDINGS
+@pytest.mark.parametrize("step, name", [("write_and_rename", "final"),
+                                        ("write_with_old_mtime", "table")])
+def test_resumed_job_may_write_the_result_again(store, run_attempt, tmp_path, ending, step, name):
+    run_attempt("sync", ending)
+    run_attempt(step, 0)
+    assert {path.name: path.read_text() for path in tmp_path.glob("results/[!.]*")} == {
+        name: "again"}
+    assert "first second" in read_kept_contents(tmp_path)
+    assert "warning" not in store.run_cli("verify", tmp_path / "report").stderr
+
+
+def test_later_attempts_remember_that_a_temporary_result_was_written_again(run_attempt):
+    run_attempt("reopen_and_crash", "kill")
+    run_attempt("write_and_rename", "kill")
+    run_attempt("do_nothing", 0)
+
+
+def test_equal_name_in_another_directory_replaces_no_result(run_attempt):
+    run_attempt("sync", "kill")
+    run_attempt("write_in_subdirectory", 123)
+
+
+def test_resumed_job_ignores_a_result_that_the_earlier_attempt_has_removed(run_attempt):
+    run_attempt("crash_and_remove_after_commit", "kill")
+    run_attempt("do_nothing", 0)
+
+
+def test_exclusion_dismisses_a_temporary_result(store, run_attempt, tmp_path):
+    run_attempt("reopen_and_crash", "kill")
+    run_attempt("do_nothing", 0, "--exclude", "table")
+    assert not (tmp_path / "results/table").exists()
+    assert read_kept_contents(tmp_path) == {"first second"}
+
+
+@pytest.mark.parametrize("first_step, step, contents", [
+    ("write", "append", "third"), ("sync", "append", "third"), ("write", "overwrite_start", "F")])
+def test_continued_result_is_partial(store, run_attempt, tmp_path, first_step, step, contents):
+    run_attempt(first_step, "kill")
+    assert "--allow-unclosed" in run_attempt(step, 123)
+    line = read_report(tmp_path / "report")["table"]
+    assert line["partial"] and Path(line["saved_path"]).read_text() == contents
+    store.run_cli("verify", tmp_path / "report", expected_code=1)
+    assert [path.read_text() for path in tmp_path.glob("results/table")] == (
+        ["first second"] if first_step == "write" else [])
+    run_attempt(step, 0, *ALLOW_UNCLOSED)
+    assert (tmp_path / "results/table").read_text() == contents
+    assert "first second" in read_kept_contents(tmp_path)
+    assert "warning" in store.run_cli("verify", tmp_path / "report").stderr
+
+
+@ENDINGS
+def test_continued_result_of_an_unfinished_attempt_fails_the_next(run_attempt, tmp_path, ending):
+    run_attempt("write", "kill")
+    run_attempt("append", ending)
+    run_attempt("do_nothing", 123)
+    assert (tmp_path / "results/table").read_text() == "first second"
+    assert "third" in read_kept_contents(tmp_path)
+
+
+@pytest.mark.parametrize("step", ["overwrite_all", "replace_by_temporary_file"])
+def test_resumed_job_may_replace_a_result_without_a_truncate(run_attempt, tmp_path, step):
+    run_attempt("write", "kill")
+    run_attempt(step, 0)
+    assert (tmp_path / "results/table").read_text() == "FIRST SECOND"

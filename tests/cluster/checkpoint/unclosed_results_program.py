@@ -1,0 +1,142 @@
+"""Usage: unclosed_results_program.py ARCHIVE STEP ENDING
+
+Runs the function STEP in the results directory, and commits. Unless ENDING is a number, it then
+prints a line and sleeps."""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+ARCHIVE, ROOT = Path(sys.argv[1]), Path(os.environ["MAYFLY_ROOT"])
+TABLE = Path("table")
+
+
+def write_to_descriptor(path, flags, data):
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | flags)
+    os.write(descriptor, data)
+    return descriptor
+
+
+def write_outside_results(text):
+    """No pass can save this version before the caller renames the file."""
+    path = ROOT / "scratch"
+    path.write_text(text)
+    return path
+
+
+def run_and_crash(function):
+    if os.fork() == 0:
+        function()
+        os.kill(os.getpid(), signal.SIGKILL)
+    os.wait()
+
+
+def commit_checkpoint():
+    text, archived_marker = os.urandom(8).hex(), ARCHIVE / "state/DONE"
+    (ROOT / "state/DONE").write_text(text)
+    while not archived_marker.exists() or archived_marker.read_text() != text:
+        time.sleep(0.05)
+
+
+def do_nothing():
+    pass
+
+
+def write():
+    TABLE.write_text("first second")
+
+
+def sync():
+    os.fsync(write_to_descriptor(TABLE, os.O_TRUNC, b"first second"))
+
+
+def write_after_sync():
+    descriptor = write_to_descriptor(TABLE, os.O_TRUNC, b"first")
+    os.fsync(descriptor)
+    os.write(descriptor, b" second")
+
+
+def sync_an_append():
+    TABLE.write_text("first")
+    os.fsync(write_to_descriptor(TABLE, os.O_APPEND, b" second"))
+
+
+def leave_to_idle_child():
+    descriptor = write_to_descriptor(TABLE, os.O_TRUNC, b"first second")
+    subprocess.Popen(["sleep", "300"], pass_fds=[descriptor])
+    os.close(descriptor)
+
+
+def reopen_and_crash():
+    path = write_outside_results("first second")
+    run_and_crash(lambda: os.open(path, os.O_RDWR))
+    path.rename(TABLE)
+
+
+def append_through_duplicate():
+    path = write_outside_results("first")
+    os.close(os.dup(write_to_descriptor(path, os.O_APPEND, b" second")))
+    path.rename(TABLE)
+
+
+def supersede_crashed_writer():
+    run_and_crash(lambda: write_to_descriptor(TABLE, os.O_TRUNC, b"first"))
+    os.close(write_to_descriptor(TABLE, os.O_APPEND, b" second"))
+
+
+def crash_and_remove_after_commit():
+    run_and_crash(sync)
+    commit_checkpoint()
+    TABLE.unlink()
+    while not any(path.stat().st_size for path in ARCHIVE.glob("**/retained-*")):
+        time.sleep(0.05)
+    print("committed", flush=True)
+    time.sleep(300)
+
+
+def write_and_rename():
+    TABLE.write_text("again")
+    TABLE.rename("final")
+
+
+def write_with_old_mtime():
+    TABLE.write_text("again")
+    os.utime(TABLE, (1, 1))
+
+
+def write_in_subdirectory():
+    os.mkdir("other")
+    Path("other", TABLE).write_text("other")
+
+
+def append():
+    os.close(write_to_descriptor(TABLE, os.O_APPEND, b"third"))
+
+
+def overwrite_start():
+    os.close(write_to_descriptor(TABLE, 0, b"F"))
+
+
+def overwrite_all():
+    os.close(write_to_descriptor(TABLE, 0, b"FIRST SECOND"))
+
+
+def replace_by_temporary_file():
+    with tempfile.NamedTemporaryFile("w", dir=".", delete=False) as file:
+        file.write("FIRST SECOND")
+    os.rename(file.name, TABLE)
+
+
+if __name__ == "__main__":
+    for name in "state", "results":
+        (ROOT / name).mkdir(exist_ok=True)
+    os.chdir(ROOT / "results")
+    globals()[sys.argv[2]]()
+    commit_checkpoint()
+    if not sys.argv[3].isdigit():
+        print("committed", flush=True)
+        time.sleep(300)
