@@ -12,7 +12,8 @@ State: open
   at each late renewal would endanger pinned pages, so a sync now waits until 500 ms after the eviction.
 - **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` and, from Linux 6.16, the case `dirty` of
   `test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes` in `tests/cluster/page_cache/test_page_cache_faults.py` are expected
-  failures. `SyncWaitsUntilAnIsolatedMountHasDroppedItsPages` in `tests/unit/fuse/mount_updates_test.cc` covers the 250 ms. The
+  failures. The guests run `test_node_without_a_lease_drops_and_keeps_its_dirty_pages`.
+  `SyncWaitsUntilAnIsolatedMountHasDroppedItsPages` in `tests/unit/fuse/mount_updates_test.cc` covers the 250 ms. The
   store of two members has no test: `monitor_lease` keeps those pages deliberately.
 - **Cost:** a sync of a file that an evicted node had open waits for up to 500 ms.
 - **Failed attempts:** reasoned and rejected. A second process with the FUSE device could drop the pages of a stopped daemon,

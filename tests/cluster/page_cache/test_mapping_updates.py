@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import mmap
 import os
 
@@ -9,7 +10,8 @@ import pytest
 
 from support.client import Client, read_file
 from support.expected_failures import require_success
-from support.posix import MIB, map_beyond_end, map_file, open_descriptor, run_in_parallel
+from support.posix import (KERNEL_VERSION, MIB, map_beyond_end, map_file, open_descriptor,
+                           run_in_parallel)
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -72,6 +74,38 @@ def test_store_into_another_nodes_unsynced_extension_is_written(directories, pat
         write_unclosed(paths[0], bytes(1000), "ab")
         mapper.call(store_and_sync, address, 200, b"data")
         assert read_file(paths[2], 200, 4) == b"data"
+
+
+def store_and_try_sync(address, offset, data):
+    """Returns the errno of `msync`, or 0."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    ctypes.memmove(address + offset, data, len(data))
+    result = libc.msync(ctypes.c_void_p(address), ctypes.c_size_t(MIB), MS_SYNC)
+    return ctypes.get_errno() if result else 0
+
+
+@pytest.mark.xfail(KERNEL_VERSION >= (6, 17), strict=True, raises=AssertionError,
+                   reason="the writeback zeroes the page beyond the kernel's size")
+def test_msync_fails_for_a_store_into_an_unsynced_extension(directories, paths, write_unclosed):
+    paths[0].write_bytes(b"header")
+    with Client(directories[1]) as mapper:
+        _, address = mapper.call(open_mapping)
+        write_unclosed(paths[0], bytes(1000), "ab")
+        assert mapper.call(store_and_try_sync, address, 200, b"data") == errno.EIO
+
+
+@pytest.mark.parametrize("is_loaded_first", [False, True])
+def test_msync_of_a_header_keeps_an_unsynced_append(directories, paths, write_unclosed,
+                                                    is_loaded_first):
+    paths[0].write_bytes(b"header")
+    with Client(directories[1]) as mapper:
+        descriptor, address = mapper.call(open_mapping)
+        if is_loaded_first:
+            assert mapper.call(load_bytes, address, 6) == b"header"
+        write_unclosed(paths[0], b" record", "ab")
+        assert mapper.call(store_and_try_sync, address, 0, b"HEADER") == 0
+        assert mapper.call(read_bytes, descriptor, 100, 0) == b"HEADER record"
+    assert paths[2].read_bytes() == b"HEADER record"
 
 
 def is_page_accessible(address):

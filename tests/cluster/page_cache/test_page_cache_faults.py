@@ -219,6 +219,22 @@ def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster, is_
     assert page_count == 0
 
 
+@pytest.mark.skipif(KERNEL_VERSION >= (6, 16), reason="an invalidation waits for the writeback")
+def test_node_without_a_lease_drops_and_keeps_its_dirty_pages(start_store):
+    """The guests have no network bridge, so the other nodes are paused instead of cut off."""
+    store = start_store(3)
+    (store.mounts[0] / "file").write_bytes(b"o" * 3 * mmap.PAGESIZE)
+    with Client(store.mounts[2]) as writer:
+        writer.call(read_mapping)
+        pids = [store.get_node(rank)["pid"] for rank in (0, 1)]
+        for offset in (0, -1):
+            writer.call(store_byte, offset)
+        with pause_process(pids[0]), pause_process(pids[1]):
+            wait_until(lambda: writer.call(count_resident_pages, 2 * mmap.PAGESIZE) == 0, 20)
+        writer.call(sync_mapping)
+    assert (store.mounts[0] / "file").read_bytes() == b"X" + b"o" * (3 * mmap.PAGESIZE - 2) + b"X"
+
+
 def revalidate_in_background():
     def repeat_stat():
         while True:

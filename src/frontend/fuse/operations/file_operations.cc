@@ -179,6 +179,7 @@ Task<Result<IoctlReply>> FileOperations::set_append_mode(Caller caller, fuse_fil
 
 Task<Status> FileOperations::sync_file(fuse_file_info info) {
   co_await page_cache_.recover_dropped_pages(get_file(info).id);
+  co_await page_cache_.check_omitted_tail(get_file(info).id);
   CO_RETURN_IF_ERROR(co_await sync_handle(info));
   co_return co_await page_cache_.propagate_writes(get_file(info).id);
 }

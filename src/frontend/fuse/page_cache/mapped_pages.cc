@@ -28,6 +28,10 @@ uint64_t count_bytes(std::span<const FileRange> ranges) {
   return byte_count;
 }
 
+Page slice_page(const Page& page, ByteRange range) {
+  return {page.data() + range.begin, page.data() + range.end};
+}
+
 /// The pages that are compared at once, while the file's reads and writebacks wait.
 constexpr uint64_t kBatchSize = 256 * kKiB;
 
@@ -117,6 +121,11 @@ Task<Result<std::optional<FileHandle>>> MappedPages::store_bytes(FileId file, ui
   mapped->is_modified = true;
   CO_RETURN_IF_ERROR(co_await file_system_.write_file(handle, offset, bytes));
   co_return std::optional(handle);
+}
+
+std::optional<MappedPages::OmittedTail> MappedPages::take_omitted_tail(FileId file) {
+  const std::shared_ptr<MappedFile> mapped = find_file(file);
+  return mapped ? std::exchange(mapped->omitted_tail, std::nullopt) : std::nullopt;
 }
 
 bool MappedPages::take_modification(FileId file) {
@@ -407,7 +416,7 @@ Task<Status> MappedPages::write_changes(MappedFile& mapped, KernelFile file, uin
 
 /// Unless `expected_bytes` is empty, it fails if another writer has changed one of the modified
 /// bytes, and fills `expected_bytes` with the stored ones that it has compared.
-Task<Result<ChangedRanges>> MappedPages::find_changes(const MappedFile& mapped, KernelFile file,
+Task<Result<ChangedRanges>> MappedPages::find_changes(MappedFile& mapped, KernelFile file,
                                                       uint64_t offset,
                                                       std::span<const std::byte> bytes,
                                                       std::span<std::byte> expected_bytes) {
@@ -422,6 +431,7 @@ Task<Result<ChangedRanges>> MappedPages::find_changes(const MappedFile& mapped, 
   if (refuses_conflicts) {
     copy_blocks(slice_blocks(data.blocks, offset, offset + bytes.size()), offset, expected_bytes);
   }
+  const uint64_t stored_end = offset + data.length;
   ChangedRanges changes(offset, kMaxWritebackGap);
   for (; !bytes.empty(); offset += page_size) {
     // The kernel cuts the last page at the end of the file.
@@ -457,6 +467,11 @@ Task<Result<ChangedRanges>> MappedPages::find_changes(const MappedFile& mapped, 
     if (is_ambiguous) {
       co_return make_error(
           EIO, "a store into the outdated page at offset {} overlaps another write", offset);
+    }
+    const ByteRange tail = {page_bytes.size(), std::min(page_size, stored_end - offset)};
+    if (tail.begin < tail.end) {
+      mapped.omitted_tail = {offset + tail.begin, slice_page(*base, tail),
+                             slice_page(copy_page(data, offset), tail)};
     }
     std::copy_n(modified.begin(), page_bytes.size(), base->begin());
     served_pages_.update_page(file.id, offset, *base);

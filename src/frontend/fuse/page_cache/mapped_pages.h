@@ -51,6 +51,13 @@ class MappedPages {
     std::shared_ptr<Transfer> transfer;
   };
 
+  /// The part of a page that a writeback has omitted, because the kernel's size was too low.
+  struct OmittedTail {
+    uint64_t offset = 0;
+    Page base;    ///< From `offset` to the end of the page or file.
+    Page stored;  ///< Likewise.
+  };
+
   /// The outcome of storing the bytes that transfers have put into dropped pages.
   struct Recovery {
     Status status;
@@ -101,6 +108,12 @@ class MappedPages {
   Task<Result<std::optional<FileHandle>>> store_bytes(FileId file, uint64_t offset,
                                                       std::span<const std::byte> bytes);
 
+  /// Returns the tail that the last such writeback of `file` has omitted since the previous call.
+  std::optional<OmittedTail> take_omitted_tail(FileId file);
+
+  /// Marks `file` as damaged, and returns `status`.
+  Task<Status> report_failed_writeback(FileId file, uint64_t offset, Status status);
+
   /// Returns whether a writeback has changed `file` since the previous call.
   bool take_modification(FileId file);
 
@@ -144,10 +157,9 @@ class MappedPages {
                                     std::span<const std::byte> bytes);
   Task<Status> write_changes(MappedFile& mapped, KernelFile file, uint64_t offset,
                              std::span<const std::byte> bytes);
-  Task<Result<ChangedRanges>> find_changes(const MappedFile& mapped, KernelFile file,
-                                           uint64_t offset, std::span<const std::byte> bytes,
+  Task<Result<ChangedRanges>> find_changes(MappedFile& mapped, KernelFile file, uint64_t offset,
+                                           std::span<const std::byte> bytes,
                                            std::span<std::byte> expected_bytes);
-  Task<Status> report_failed_writeback(FileId file, uint64_t offset, Status status);
   Task<Result<std::vector<FileRange>>> find_stale_ranges(MappedFile& mapped, FileRange range);
   bool has_shared_flock(FileId file) const;
 
@@ -188,6 +200,7 @@ struct MappedPages::MappedFile {
   std::vector<UnrecordedWrite> unrecorded_writes;
   CreditPool recovery_mutex{1};  ///< Take it after a credit of `transfers`.
   Recovery recovery;
+  std::optional<OmittedTail> omitted_tail;
   bool is_modified = false;
 };
 

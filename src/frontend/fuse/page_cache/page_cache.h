@@ -92,6 +92,10 @@ class PageCache {
   /// show them. A failure counts as that of a writeback.
   Task<> recover_dropped_pages(FileId file);
 
+  /// Records a failed writeback if the kernel has omitted a store beyond its size from the last
+  /// one. The caller of the request holds the inode lock, so no `write` has put bytes there.
+  Task<> check_omitted_tail(FileId file);
+
   /// Returns the error of a writeback since `file` was opened, or since `take_writeback_error`.
   Status check_writebacks(KernelFile file) const;
 
@@ -254,6 +258,7 @@ class PageCache {
   Task<> drop_unlocked_pages(const CachedFile& cached, ByteRange range);
 
   // In page_cache_syncs.cc.
+  Task<Status> inspect_tail(FilePointer cached, MappedPages::OmittedTail tail);
   Task<Status> apply_changes(FilePointer cached, FileChanges changes);
 
   // In page_cache_mapped_sizes.cc.

@@ -1,5 +1,7 @@
-// The part of `PageCache` that follows other nodes' syncs. See metadata/files/mount_updates.h.
+// The part of `PageCache` that serves syncs, and follows those of other nodes. See
+// metadata/files/mount_updates.h.
 
+#include "frontend/fuse/mount/kernel_version.h"
 #include "frontend/fuse/page_cache/page_cache.h"
 
 namespace mayfly {
@@ -47,6 +49,42 @@ Task<Status> PageCache::apply_changes(FilePointer cached, FileChanges changes) {
   }
   if (changes.min_size == 0 || cached->handles.empty()) co_return {};
   co_return co_await apply_external_write({file, changes.min_size, changes.min_size});
+}
+
+Task<> PageCache::check_omitted_tail(FileId file) {
+  std::optional<MappedPages::OmittedTail> tail = mapped_pages_.take_omitted_tail(file);
+  if (!tail || does_writeback_zero_pages()) co_return;
+  const FilePointer cached = files_.at(file);
+  const Status status = co_await inspect_tail(cached, *std::move(tail));
+  if (!status) record_writeback_error(*cached, status.get_error());
+}
+
+/// Fails if a process has stored beyond the kernel's size, into a range that another node has added
+/// and not synced. The store is not written: it may be older than that range. The kernel shows the
+/// tail only below its size, and from Linux 6.17 the writeback has zeroed it.
+Task<Status> PageCache::inspect_tail(FilePointer cached, MappedPages::OmittedTail tail) {
+  const FileId file = cached->validated.id;
+  const FileRange range = {file, tail.offset, tail.offset + tail.base.size()};
+  Page page;
+  {
+    const Credit lock = co_await cached->lock_updates();
+    CO_ASSIGN_OR_RETURN(const KernelAttributes kernel, co_await get_kernel_attributes(*cached));
+    if (kernel.size != range.begin) co_return {};
+    cached->is_quiescent = false;
+    CO_RETURN_IF_ERROR(co_await pages_.invalidate_pages({file}, range.end));
+    CO_ASSIGN_OR_RETURN(page, co_await pages_.retrieve_page(file, get_page_offset(range.begin)));
+    CO_RETURN_IF_ERROR(co_await mapped_pages_.invalidate_pages(range));
+  }
+  const size_t first_index = range.begin % get_page_size();
+  for (size_t index = 0; index < tail.base.size() && first_index + index < page.size(); ++index) {
+    const std::byte value = page[first_index + index];
+    if (value == std::byte{0} || value == tail.base[index] || value == tail.stored[index]) continue;
+    co_return co_await mapped_pages_.report_failed_writeback(
+        file, range.begin + index,
+        make_error(EIO, "the store lies beyond size {}, which is the last that this node had seen",
+                   range.begin));
+  }
+  co_return {};
 }
 
 }  // namespace mayfly
