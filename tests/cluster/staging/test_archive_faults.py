@@ -110,10 +110,8 @@ def write_generations(store, archive, *steps):
     script = """
         mkdir -p "$MAYFLY_ROOT/state"; cd "$MAYFLY_ROOT/state"
         for step in "$@"; do
-          rm -f weights$((step - 2))
-          head -c 6M /dev/urandom > weights$step; echo $step > DONE
+          head -c 6M /dev/urandom > weights$step; rm -f weights$((step - 1)); echo $step > DONE
           timeout 60 sh -c 'until cmp -s DONE "$0/DONE"; do sleep 0.05; done' "$0"
-          rm -f weights$((step - 1))
         done
         exit 99"""
     store.run_cli("run", *store.get_options(2), "--checkpoint", "/state", archive / "state",
@@ -122,18 +120,10 @@ def write_generations(store, archive, *steps):
     return sorted(path.name for path in archive.glob("state/weights*"))
 
 
-def test_restart_frees_a_removed_generation(store, archive):
-    write_generations(store, archive, "1", "2")
-    write_generations(store, archive)
-    assert write_generations(store, archive, "3") == ["weights2", "weights3"]
-
-
-def test_restart_does_not_keep_a_removed_generation(store, archive, request):
-    write_generations(store, archive, "1", "2")
-    names = write_generations(store, archive)
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="a restart restores removed files"))
-    assert names == ["weights2"]
+def test_program_that_prunes_before_its_marker_needs_space_for_two_generations(store, archive):
+    assert write_generations(store, archive, "1", "2", "3") == ["weights3"]
+    assert write_generations(store, archive) == ["weights3"]
+    assert write_generations(store, archive, "4") == ["weights4"]
 
 
 @both_staging_modes

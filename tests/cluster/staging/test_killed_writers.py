@@ -514,12 +514,15 @@ def test_process_outside_the_pid_namespace_of_the_daemon_can_write(store, tmp_pa
 
 @INTERFACES
 @pytest.mark.parametrize("command_code", [0, 3])
-def test_torn_shared_checkpoint_is_not_committed(store, tmp_path, options, command_code):
+def test_torn_shared_checkpoint_is_not_restored(store, tmp_path, options, command_code):
     archive = tmp_path / "archive"
     result = store.run_job(2, *options, "--checkpoint", "/state", archive, "--", sys.executable,
                            "-c", SHARED_CHECKPOINT, archive / "shared", command_code,
                            expected_code=None)
-    assert result.returncode != 0 and 'the writer of "shared" died' in result.stderr
+    assert result.returncode == 123 and 'not closed or synced: "shared"' in result.stderr
+    if command_code == 0:
+        store.run_job(2, "--checkpoint", "/state", archive, "--", "true", expected_code=122)
+        store.run_cli("recover", "--commit", "last-clean", archive)
     assert (archive / "shared").read_bytes() == b"1" * 2000
     (partial,) = archive.glob(".mayfly-partial/*/shared")
     assert partial.read_bytes() == b"2" * 1000 + b"1" * 1000
@@ -625,7 +628,7 @@ def test_unseen_writer_is_detected(request, store, tmp_path, kind):
     assert result.returncode == 123
 
 
-def test_new_file_whose_writer_dies_after_the_marker_is_left_out(store, tmp_path):
+def test_new_file_whose_writer_dies_after_the_marker_stops_the_restart(store, tmp_path):
     archive = tmp_path / "archive"
     script = """cd "$MAYFLY_ROOT"; mkdir -p state; cd state; echo whole > model
                 sh -c 'exec > optimizer; echo half; sh -c "echo > DONE"; sleep 1; kill -9 $$'
@@ -634,4 +637,5 @@ def test_new_file_whose_writer_dies_after_the_marker_is_left_out(store, tmp_path
                            "--", "sh", "-c", script, expected_code=None)
     assert result.returncode in (1, 123)
     assert (archive / "model").read_text() == "whole\n"
-    assert not (archive / "optimizer").exists()
+    result = store.run_job(2, "--checkpoint", "/state", archive, "--", "true", expected_code=122)
+    assert 'not closed or synced: "optimizer"' in result.stderr
