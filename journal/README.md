@@ -9,24 +9,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
-- [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
-- [Without a marker, a commit lacks a closed file that is open again](bugs/checkpoint-inferred-commit-omits-reopened-file.md)
-- [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
-- [The job after one that has emptied its checkpoint can get stale files, or lack new input](bugs/checkpoint-input-after-a-finished-job-is-wrong.md)
-- [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
-- [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
-- [Without a marker, an open file that has replaced a committed one prevents commits](bugs/checkpoint-open-replacement-blocks-inferred-commits.md)
-- [After a termination signal, a resumed job succeeds without a closed result that was open again](bugs/checkpoint-preemption-hides-withheld-result.md)
-- [A commit has a removed file beside later appends](bugs/checkpoint-removed-file-stays-beside-later-appends.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
-- [A job that is requeued after it has emptied its checkpoint ends with an empty report](bugs/checkpoint-requeue-after-the-end-empties-report.md)
-- [A restart restores a removed generation, which can fill the archive](bugs/checkpoint-restart-restores-removed-generation.md)
-- [After a revert to the previous commit, an in-place job's report does not verify](bugs/checkpoint-reverted-in-place-job-fails-verification.md)
-- [A resumed job fails although it has written a withheld result again, with an older mtime](bugs/checkpoint-rewritten-result-with-old-mtime-fails-job.md)
-- [After a kill of the whole job, a temporary result fails the resumed job](bugs/checkpoint-temporary-result-fails-resumed-job.md)
-- [A marker commits a dead writer's torn appends](bugs/checkpoint-torn-append-is-committed.md)
-- [After a commit without a listing of its input, a stage-in brings back removed files](bugs/checkpoint-unlisted-input-restores-removed-files.md)
 
 ### Client
 
@@ -40,7 +24,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Core
 
 - [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
-- [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
 - [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [A shard with over 4,096 corrupt blocks keeps one copy while its other holder is silent](bugs/core-many-corrupt-blocks-delay-reprotection.md)
@@ -60,43 +43,34 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Mount
 
 - [In the direct mode, an AIO or `io_uring` read ends at the size that its node last saw](bugs/mount-asynchronous-read-ends-at-old-size.md)
-- [A cut-off node's writable mapping stays stale if a revalidation of the file was in flight](bugs/mount-busy-isolated-mapping-stays-stale.md)
-- [Before Linux 6.6, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
+- [Before Linux 6.6 and without the preload library, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
-- [`open` with `O_CREAT` gives `ENOENT` while a symlink or FIFO comes and goes at its name](bugs/mount-create-gives-enoent-beside-symlink.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
-- [Under Yama, `O_PATH` and inotify can get a placeholder after a failed call on the file's old name](bugs/mount-hidden-call-gets-placeholder.md)
+- [A hidden `mkdir`, `mknod`, `symlink` or `link` gives `ESTALE` for a name to which another node has just moved a file](bugs/mount-hidden-call-on-moved-file.md)
 - [`link` from outside the daemon's PID namespace gives `ESTALE` while its source is being replaced](bugs/mount-hidden-link-gives-estale.md)
 - [Lookups from outside the daemon's PID namespace can keep a removed file's space for 10 s](bugs/mount-hidden-lookup-keeps-space.md)
 - [On a cut-off node, a hidden `msync` or `close` of a dirty mapping gives `EIO` 35 s late](bugs/mount-hidden-msync-fails-late.md)
-- [The same `rename` can succeed on several nodes for processes outside the daemons' PID namespaces](bugs/mount-hidden-renames-have-two-winners.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
-- [Before Linux 6.16, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
+- [Before Linux 6.16 and without the preload library, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
-- [Mappings miss another node's `close` while their daemon is paused](bugs/mount-paused-node-maps-stale-bytes.md)
+- [Mappings miss another node's sync while their daemon is paused](bugs/mount-paused-node-maps-stale-bytes.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
-- [Where `/proc` does not show the call, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
+- [Without the preload library, `RWF_APPEND` can write into a hole, and `RWF_NOAPPEND` at the old end appends](bugs/mount-rwf-append-misplaced.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
-- [Mappings and `sendfile` miss another node's `fsync` or `truncate`](bugs/mount-sendfile-and-mappings-are-stale.md)
-- [Programs that use a mapping as shared memory across nodes, under shared `flock` locks, lose updates](bugs/mount-shared-memory-under-flock.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
-- [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
-- [A store of the value that an outdated mapped page already holds is dropped](bugs/mount-store-equals-outdated-byte.md)
 - [`msync` drops stores into a range that another node has added with a `write` and not synced](bugs/mount-unsynced-extension-drops-mapped-stores.md)
 
 ### Operation
 
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
-- [With `--min-nodes`, rebooted nodes form a second store if the running marker is erased too](bugs/operation-erased-marker-allows-second-store.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
 - [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [Open MPI's session directory can remain in `/tmp`](bugs/operation-open-mpi-session-remains.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
-- [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
 
 ### S3
 
@@ -106,7 +80,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
-- [Stage-out changes the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 
 ## Fixed bugs
 
@@ -137,6 +110,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
 - [A job whose committed files had been deleted got none of its input there](bugs/checkpoint-emptied-directory-withholds-input.md)
 - [A generation was not committed if a scan met its empty marker before the close](bugs/checkpoint-empty-marker-is-ordered-too-early.md)
+- [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
 - [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
 - [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
 - [The example kept the checkpoints of finished slabs after a restart](bugs/checkpoint-example-keeps-stale-checkpoints.md)
@@ -161,6 +135,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart publishes a rewritten index without a result whose precopy has failed](bugs/checkpoint-index-precedes-failing-result.md)
 - [A restart publishes a rewritten index without the result that it names](bugs/checkpoint-index-precedes-its-result.md)
 - [Without a declared marker, a commit lacks a renamed or reopened file that is being extended](bugs/checkpoint-inferred-commit-drops-extended-file.md)
+- [Without a marker, a commit lacks a closed file that is open again](bugs/checkpoint-inferred-commit-omits-reopened-file.md)
+- [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
+- [The job after one that has emptied its checkpoint can get stale files, or lack new input](bugs/checkpoint-input-after-a-finished-job-is-wrong.md)
 - [A resumed job cannot always tell a changed input from an earlier attempt's result](bugs/checkpoint-input-and-result-are-confused.md)
 - [No restart was possible if the commit had a file where the input had a directory](bugs/checkpoint-input-directory-blocks-restart.md)
 - [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
@@ -171,6 +148,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A `--log-dir` in the checkpoint's `ARCHIVE_DIR` prevents every restart](bugs/checkpoint-log-directory-blocks-restart.md)
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
 - [Removed input returned if the launching host lacked the input's mount](bugs/checkpoint-login-host-restores-removed-input.md)
+- [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
@@ -185,10 +163,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The warning about an open file in a withheld directory outlasted the rewritten result](bugs/checkpoint-open-file-in-withheld-directory-keeps-warning.md)
 - [A commit lacks a result that an open file replaces after the marker](bugs/checkpoint-open-file-replaces-unsaved-result.md)
 - [A marker that stays open delays its own writer by several seconds](bugs/checkpoint-open-marker-delays-its-writer.md)
+- [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
+- [Without a marker, an open file that has replaced a committed one prevents commits](bugs/checkpoint-open-replacement-blocks-inferred-commits.md)
 - [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
 - [`..` in `ARCHIVE_DIR` prevented a restart, or made its report fail](bugs/checkpoint-parent-components-in-paths.md)
 - [A marker is committed with half of a paused node's part that has no siblings](bugs/checkpoint-paused-writer-counts-as-dead.md)
 - [A marker is committed without the open part of a paused node](bugs/checkpoint-paused-writer-part-is-left-out.md)
+- [After a termination signal, a resumed job succeeds without a closed result that was open again](bugs/checkpoint-preemption-hides-withheld-result.md)
 - [The previous commit takes the space that results need](bugs/checkpoint-previous-commit-displaces-results.md)
 - [A read-only result directory made every restart and recovery fail](bugs/checkpoint-read-only-directory-blocks-restart.md)
 - [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
@@ -198,6 +179,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
 - [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
 - [After a pause, a removed directory stays in a committed checkpoint](bugs/checkpoint-removed-directory-stays.md)
+- [A commit has a removed file beside later appends](bugs/checkpoint-removed-file-stays-beside-later-appends.md)
 - [A lock file that is removed after the marker prevents every commit](bugs/checkpoint-removed-lock-file-voids-commits.md)
 - [A half part that is unlinked after the marker is committed](bugs/checkpoint-removed-open-part-is-committed.md)
 - [A marker loses a part of an earlier generation that it still needs](bugs/checkpoint-removed-part-is-committed-beside-marker.md)
@@ -210,16 +192,20 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A report omitted an attempt of version 0.1.0 that had failed before its first commit](bugs/checkpoint-report-omits-failed-job-of-earlier-release.md)
 - [A report omits the results of a finished job of version 0.1.0](bugs/checkpoint-report-omits-job-of-earlier-release.md)
 - [A resumed job's report lacked files that a killed attempt had staged out itself](bugs/checkpoint-report-omits-stage-out-command.md)
+- [A job that is requeued after it has emptied its checkpoint ends with an empty report](bugs/checkpoint-requeue-after-the-end-empties-report.md)
 - [A requeued job took over the checkpoint of another, suspended job](bugs/checkpoint-requeued-job-ignores-other-job.md)
 - [A finished job without results got another job's report](bugs/checkpoint-rerun-reinstates-foreign-report.md)
 - [After SIGTERM, the restart did not name a synced result that the commit lacked](bugs/checkpoint-restart-hides-missing-result.md)
+- [A restart restores a removed generation, which can fill the archive](bugs/checkpoint-restart-restores-removed-generation.md)
 - [A restored log that was appended to after the marker hid it](bugs/checkpoint-restored-log-hides-marker.md)
 - [No resumed attempt commits if each keeps its own log open](bugs/checkpoint-restored-log-is-sibling-part.md)
 - [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
 - [Without a marker, a commit lacks a renamed open file whose old name is reused](bugs/checkpoint-reused-name-drops-renamed-file.md)
+- [After a revert to the previous commit, an in-place job's report does not verify](bugs/checkpoint-reverted-in-place-job-fails-verification.md)
 - [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
+- [A resumed job fails although it has written a withheld result again, with an older mtime](bugs/checkpoint-rewritten-result-with-old-mtime-fails-job.md)
 - [A program that rotated its checkpoints and logged got exit code 123](bugs/checkpoint-rotation-replaces-exit-code.md)
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
 - [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)
@@ -234,10 +220,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A new leader commits a generation whose result was removed unsaved](bugs/checkpoint-successor-commits-skipped-generation.md)
 - [A log that was synced before each checkpoint blocked all commits](bugs/checkpoint-synced-log-blocks-commits.md)
 - [A log with one unsynced record lost its synced records beside each declared marker](bugs/checkpoint-synced-log-keeps-old-version.md)
+- [After a kill of the whole job, a temporary result fails the resumed job](bugs/checkpoint-temporary-result-fails-resumed-job.md)
 - [Half a file of a terminated writer replaced the checkpoint if COMMAND exited with 0](bugs/checkpoint-terminated-writer-replaces-checkpoint.md)
 - [A dead writer's appends after the last marker were committed](bugs/checkpoint-torn-append-follows-marker.md)
+- [A marker commits a dead writer's torn appends](bugs/checkpoint-torn-append-is-committed.md)
 - [A resumed job that truncated its log never committed](bugs/checkpoint-truncated-log-blocks-resumed-job.md)
 - [An open status file that is truncated in each generation blocks all commits](bugs/checkpoint-truncated-status-file-blocks-commits.md)
+- [After a commit without a listing of its input, a stage-in brings back removed files](bugs/checkpoint-unlisted-input-restores-removed-files.md)
 - [A cut that cannot be copied cancels the running commit](bugs/checkpoint-unreadable-cut-cancels-commit.md)
 - [A file that its owner cannot read blocked every restart](bugs/checkpoint-unreadable-file-blocks-restart.md)
 - [A directory with mode 0300 among the archive's results blocks all commits](bugs/checkpoint-unreadable-result-directory-blocks-commits.md)
@@ -350,6 +339,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With 4 daemons on 3 hosts, the crash of one host stopped the store for good](bugs/core-host-with-half-of-the-voters.md)
 - [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
 - [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
+- [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
 - [Three nodes that filled up during a pause could not re-protect their first crash](bugs/core-last-members-keep-no-reserve.md)
 - [On the last node, locks that nobody held any more blocked readers](bugs/core-last-node-keeps-released-locks.md)
 - [A listing on the last node hung for the whole I/O timeout](bugs/core-last-node-listing-stall.md)
@@ -415,10 +405,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
+- [A cut-off node's writable mapping stayed stale if a revalidation of the file was in flight](bugs/mount-busy-isolated-mapping-stays-stale.md)
 - [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
 - [`chown` gives `ESTALE` while `rename` replaces its path](bugs/mount-chown-of-replaced-path-is-stale.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
 - [After a crash of its node, a refused mapping that is read and removed does not fail the job](bugs/mount-crash-forgets-refused-stores.md)
+- [`open` with `O_CREAT` gives `ENOENT` while a symlink or FIFO comes and goes at its name](bugs/mount-create-gives-enoent-beside-symlink.md)
 - [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
 - [On a cut-off node, the clean pages that followed a dirty one showed old bytes](bugs/mount-dirty-page-keeps-clean-pages.md)
 - [A new `open` on the writer's node reads old bytes after `write`, `fsync` and `close`](bugs/mount-eviction-hides-own-write.md)
@@ -434,9 +426,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
 - [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
 - [A `rename` between hard links changes the paths of their descriptors](bugs/mount-hard-link-rename-moves-descriptors.md)
+- [Under Yama, `O_PATH` and inotify can get a placeholder after a failed call on the file's old name](bugs/mount-hidden-call-gets-placeholder.md)
 - [Outside the daemon's PID namespace, a path that another node replaces can give `ENOENT`](bugs/mount-hidden-open-fails-during-replace.md)
 - [Where `/proc` hides the call, a direct `read` did not revalidate mappings](bugs/mount-hidden-read-leaves-mapping-stale.md)
 - [A reader outside the daemon's PID namespace is not registered](bugs/mount-hidden-reader-is-not-registered.md)
+- [The same `rename` can succeed on several nodes for processes outside the daemons' PID namespaces](bugs/mount-hidden-renames-have-two-winners.md)
 - [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
 - [The same `rename` through `io_uring`, or of a 32-bit program, succeeds on several nodes](bugs/mount-io-uring-rename-has-two-winners.md)
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
@@ -474,25 +468,31 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`opendir` and `chmod` gave `ENOENT` for a directory that `rename` keeps replacing](bugs/mount-replaced-directory-is-absent.md)
 - [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
 - [After `truncate`, `SEEK_END` gives the old size](bugs/mount-revalidation-undoes-truncate.md)
+- [`RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored, where `/proc` does not show the call](bugs/mount-rwf-append-ignored.md)
+- [Mappings and `sendfile` missed another node's `fsync` or `truncate`](bugs/mount-sendfile-and-mappings-are-stale.md)
 - [After its own `ftruncate`, a process copies zeros from beyond the end](bugs/mount-sendfile-beyond-truncate.md)
 - [`sendfile` returns old bytes after a `read` has returned the new ones](bugs/mount-sendfile-stale-after-read.md)
 - [A new directory lacked its parent's setgid bit](bugs/mount-setgid-not-inherited.md)
+- [Programs that used a mapping as shared memory across nodes, under shared `flock` locks, lost updates](bugs/mount-shared-memory-under-flock.md)
 - [After a short `writev` on `O_APPEND`, the thread's next writes were dropped](bugs/mount-short-append-drops-next-writes.md)
 - [The short count of a large write hid the error of a request that had stored bytes](bugs/mount-short-count-hides-error.md)
 - [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
 - [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
 - [`link` gives `ENOENT` while another node appends to the file](bugs/mount-size-update-lowers-link-count.md)
+- [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
 - [SQLite in WAL mode loses most committed rows when three nodes use short connections](bugs/mount-sqlite-wal-loses-commits.md)
 - [After a pause in a store of two, a new `open` misses the other node's closed write](bugs/mount-stale-pages-after-pause.md)
 - [A mount hangs if writebacks hold all request buffers and `/tmp` can hold no more](bugs/mount-stall-without-tmpfile.md)
 - [A starved process resolves the old name of a renamed directory](bugs/mount-starved-caller-resolves-old-name.md)
 - [`stat` of an intact file fails with `EIO` while another process shortens and reopens it](bugs/mount-stat-gives-eio-during-reopen.md)
+- [A store of the value that an outdated mapped page already held was dropped, even after the other node's sync](bugs/mount-store-equals-outdated-byte.md)
 - [A synced store into an outdated page is torn into a value that nobody wrote](bugs/mount-store-tears-outdated-word.md)
 - [Zeros that are stored over another node's append are dropped after a cached write has extended the file](bugs/mount-stored-zeros-are-dropped.md)
 - [The last node reads the bytes from before an acknowledged write of the crashed node](bugs/mount-survivor-reads-stale-pages.md)
 - [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
+- [Before Enterprise Linux 8.10, a file that is open could show its old bytes after `O_TRUNC`](bugs/mount-truncating-open-keeps-pages.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
 - [With two members, a mapping never showed a write whose `close` had returned during its node's pause](bugs/mount-two-members-keep-stale-mapping.md)
 - [A `pwrite` at the end of a shortened file is stored as zeros](bugs/mount-write-stored-as-zeros.md)
@@ -517,6 +517,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly doctor` on a failed node made its applications write to the local disk](bugs/operation-doctor-unblocks-dead-mount.md)
 - [Bring-up failed with the limit on open files that the manual called sufficient](bugs/operation-documented-descriptor-limit.md)
 - [`mayfly down` just after `SIGKILL` of all processes left the mounts and files](bugs/operation-down-after-kill-leaves-files.md)
+- [With `--min-nodes`, rebooted nodes form a second store if the running marker is erased too](bugs/operation-erased-marker-allows-second-store.md)
 - [Workers on a node of the job without a daemon wrote to its local disk](bugs/operation-excluded-node-exposes-local-disk.md)
 - [The silence timeout ended a job whose workers ran an execute-only program](bugs/operation-execute-only-worker-is-not-counted.md)
 - [A failed restart removed the dead mount, so applications wrote to the local disk](bugs/operation-failed-restart-exposes-local-disk.md)
@@ -561,6 +562,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
 - [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
 - [Bring-up refused `ulimit -v` and `-d` under which the job had worked](bugs/operation-stack-limit-refuses-working-job.md)
+- [A step that had lost a node exited with 0, so the job succeeded without that node's results](bugs/operation-step-that-lost-a-node-succeeds.md)
 - [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)
 - [A worker on a rebooted node wrote to the local disk if `--mount` was a symlink](bugs/operation-symlinked-mount-defeats-check.md)
 - [Teardown left a dead mount if `--mount` was a link to another file system](bugs/operation-symlinked-mount-stays.md)
@@ -569,6 +571,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With a controlling terminal, `SIGTERM` to `mayfly run` did not reach COMMAND's workers](bugs/operation-terminal-job-keeps-workers.md)
 - [After `SIGTERM` to one supervisor, its applications wrote to the local disk](bugs/operation-terminated-node-exposes-local-disk.md)
 - [A bring-up that failed because of the umask left its state directory](bugs/operation-umask-leaves-state-directory.md)
+- [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
 - [A daemon of a newer build joined a running store of an older one, and could not serve](bugs/operation-upgraded-daemon-joins-old-store.md)
 
 ### S3
@@ -627,6 +630,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A new, excluded input file made a restart bring back removed files](bugs/staging-excluded-input-restores-deleted-checkpoint-file.md)
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
 - [One failed `msync` made teardown discard the whole file](bugs/staging-failed-writeback-discards-file.md)
+- [Stage-in stored zeros where `SEEK_DATA` was wrong](bugs/staging-false-holes.md)
 - [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
 - [A report carries a finished job that left an empty directory in its checkpoint](bugs/staging-finished-job-with-empty-directory-is-carried.md)
 - [A commit before the leader's first pass named a pass that does not exist](bugs/staging-first-pass-is-not-committed.md)
@@ -638,8 +642,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The failures of an overlapped stage-in were appended to the report without `fsync`](bugs/staging-import-failures-are-not-synced.md)
 - [Overlapped stage-in brought back data that `fallocate` had erased](bugs/staging-import-refills-punched-hole.md)
 - [A job that staged one directory in and out, with its report in there, never verified](bugs/staging-in-place-report-never-verifies.md)
+- [A result that is known to be possibly incomplete is `ok` and verifies](bugs/staging-incomplete-result-verifies.md)
 - [An idle resumed job read the archive without end, beyond `--archive-bandwidth`](bugs/staging-input-comparison-ignores-bandwidth.md)
 - [One node without the input's mount gave COMMAND an empty input](bugs/staging-input-mount-is-missing.md)
+- [A relative input symlink that left the staged tree dangled](bugs/staging-input-symlink-leaves-tree.md)
 - [`SIGINT` during the final stage-out named none of the discarded files](bugs/staging-interruption-names-no-file.md)
 - [A kill left the temporary files of a report and a checksum list for good](bugs/staging-kill-leaves-temporary-reports.md)
 - [A stage-in that had been killed replaced a file that was written afterwards](bugs/staging-killed-stage-in-replaces-file.md)
@@ -652,8 +658,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Recovery of an earlier release's journal dropped the warning for a killed writer's file](bugs/staging-old-journal-loses-warning.md)
 - [`recover` brings back deleted files that a dead node had saved, while some result is open again](bugs/staging-open-result-keeps-deleted-files.md)
 - [An archive that ignores case merged files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
+- [An archive outage of 15 minutes discarded the only copy](bugs/staging-outage-discards-results.md)
 - [A job's outdated precopies filled the quota, and its result was given up](bugs/staging-outdated-precopies-fill-archive.md)
 - [The first user's `.mayfly-partial` kept other users from saving partial files](bugs/staging-partial-directory-of-other-user.md)
+- [A pause leaves "a writer died" on an intact shared file](bugs/staging-pause-leaves-dead-writer-warning.md)
 - [A stage-out published a file without the part of a paused writer](bugs/staging-paused-writer-is-left-out.md)
 - [A precopied symlink gets a wrong target when its directory is renamed](bugs/staging-precopied-symlink-has-wrong-target.md)
 - [Under a bandwidth limit, reading a large file back is taken for a hung archive](bugs/staging-read-back-is-taken-for-hang.md)
@@ -687,11 +695,15 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A stage-in brought back files that the checkpoint had removed](bugs/staging-stage-in-restores-deleted-checkpoint-file.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
+- [Stage-out changed the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 - [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)
 - [The survivor of two nodes could not read input that had not arrived](bugs/staging-survivor-cannot-read-input.md)
 - [The survivor of two nodes could not stage out after the death of a coordinator](bugs/staging-survivor-keeps-orphaned-copies.md)
 - [The last node refused a stage-out into the input's directory](bugs/staging-survivor-refuses-stage-out-beside-input.md)
 - [An unreadable result counted as overwritten by one in another case](bugs/staging-unreadable-result-counts-as-conflict.md)
+- [`recover` brings back what a dead node had saved, while some result is open or cannot be saved](bugs/staging-unsaved-result-keeps-deleted-files.md)
+- [A virtual dataset that names the mount reads as zeros in the archive](bugs/staging-virtual-dataset-names-mount.md)
+- [A rewrite within a second counted as unchanged on archives with whole seconds](bugs/staging-whole-second-ctimes.md)
 - [An NFS export that is withdrawn for 20 s makes the final stage-out give up all files](bugs/staging-withdrawn-export-discards-results.md)
 
 ### Tests
@@ -707,28 +719,33 @@ record design decisions and checks as they were at their time; [the manual](../d
 ## Decisions and checks
 
 - [What counts as an acknowledgement](acknowledgement.md)
+- [Benchmarks of what applications call](application-benchmarks.md)
 - [Application compatibility](application-compatibility.md)
 - [Archive faults at the end of a job](archive-faults.md)
 - [Modes, groups and ACLs in the archive](archive-permissions.md)
 - [Sharing the archive: limits and priorities](archive-throttle.md)
+- [How long the final stage-out waits by default](archive-wait.md)
 - [Baseline](baseline.md)
 - [The batch host is one more node](batch-host.md)
 - [The design of mayfly-bench](benchmark-design.md)
 - [Writes to a full retired primary whose backup is full too](blocked-handover.md)
 - [Bring-up, control and teardown](bring-up-and-teardown.md)
 - [The caveats, compared with NFS and Lustre](caveats.md)
+- [Fifth review of changed tests](changed-tests-fifth-review.md)
+- [Fourth review of changed tests](changed-tests-fourth-review.md)
 - [A review of changed tests](changed-tests-review.md)
 - [Second review of changed tests](changed-tests-second-review.md)
-- [Third review of changed tests](changed-tests-third-review.md)
-- [Fourth review of changed tests](changed-tests-fourth-review.md)
-- [Fifth review of changed tests](changed-tests-fifth-review.md)
 - [Sixth review of changed tests](changed-tests-sixth-review.md)
+- [Third review of changed tests](changed-tests-third-review.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
+- [Checkpoints infer nothing](checkpoint-contract.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
+- [Stage-ins that enclose a checkpoint](checkpoint-inputs.md)
 - [Checkpoints: which state, and how to commit it](checkpoints.md)
 - [Memory that clients hold](client-memory.md)
 - [The space of deleted small files](compaction.md)
 - [The concurrent differential test, the caveats, and a review of changed tests](concurrent-differential-test.md)
+- [Writes without an inspection](conditional-writes.md)
 - [Comparing copies during a migration](copy-snapshots.md)
 - [What the bug fixes since 505736a cost](cost-of-bug-fixes.md)
 - [What the fixes of wrong answers cost](cost-of-correctness.md)
@@ -737,6 +754,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The data path: threads, polling and what did not help](data-path.md)
 - [Links that pass heartbeats but not data](degraded-links.md)
 - [Shared locks under a delegation](delegated-locks.md)
+- [Bypassing the page cache before Linux 6.6](direct-descriptors.md)
 - [The times of a directory](directory-times.md)
 - [The example checks its outputs](example-pipeline.md)
 - [Assumptions about Slurm, Open MPI, FUSE and S3](external-assumptions.md)
@@ -748,6 +766,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Following a growing file, `fallocate`, and damaged files](growing-files.md)
 - [Hard links, FIFOs and sockets](hard-links.md)
 - [Prefetching during an import](import-prefetch.md)
+- [Input symlinks that leave the staged tree](input-symlinks.md)
 - [Installation and static linking](installation.md)
 - [Killing whole jobs at seeded moments](interrupted-jobs.md)
 - [Signals to a job](job-signals.md)
@@ -756,9 +775,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Calls on the last node](last-node.md)
 - [The death of the launching host](launcher-loss.md)
 - [Keeping 1,000 nodes from overloading their leader](leader-overload.md)
+- [What became of the testers' leads](leads.md)
 - [Placing data on its writer's node, and reading from backups](local-placement.md)
 - [Many waiters for one lock](lock-queues.md)
-- [What became of the testers' leads](leads.md)
 - [Locks and unlinked files of a silent node](lock-revocation.md)
 - [Membership](membership.md)
 - [Keeping resident memory under `--memory`](memory-budget.md)
@@ -778,6 +797,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Keeping the padding of cached pages out of `read`](page-padding.md)
 - [Refreshing mapped pages in place](page-refresh.md)
 - [An independent check of the promises under partial failures](partial-failure-check.md)
+- [Results that may be incomplete](partial-results.md)
 - [Placement](placement.md)
 - [The preload library must not break programs](preload-compatibility.md)
 - [Descriptors of the preload library](preload-descriptors.md)
@@ -802,10 +822,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Daemons without processor time](starved-daemons.md)
 - [What a node keeps for each of 1,000 peers](state-for-each-peer.md)
 - [The RAM and SSD tiers](storage-tiers.md)
+- [Updating other nodes' pages at every sync](sync-rounds.md)
 - [Tasks that start in the store](task-directories.md)
 - [The time that a full node takes to exit](teardown-time.md)
+- [Keeping test hooks out of the packages](test-hooks.md)
 - [Scheduling the test run](test-scheduling.md)
 - [Threading](threading.md)
 - [Reports of jobs that did not finish](truthful-reports.md)
 - [An unoptimized GCC build in the tests](unoptimized-build.md)
+- [Ctimes in whole seconds](whole-second-ctimes.md)
 - [Write-behind](write-behind.md)

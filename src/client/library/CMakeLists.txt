@@ -16,7 +16,7 @@ add_library(mayfly_c_api SHARED mayfly.cc)
 target_link_libraries(mayfly_c_api PRIVATE mayfly_client)
 target_link_options(mayfly_c_api PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_include_directories(mayfly_c_api INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
+target_include_directories(mayfly_c_api INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src/client>)
 set_target_properties(mayfly_c_api PROPERTIES OUTPUT_NAME mayfly SOVERSION ${PROJECT_VERSION_MAJOR}
-                      PUBLIC_HEADER ${CMAKE_CURRENT_SOURCE_DIR}/mayfly.h
+                      PUBLIC_HEADER ${PROJECT_SOURCE_DIR}/src/client/mayfly.h
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

@@ -1,4 +1,4 @@
-#include "client/library/mayfly.h"
+#include "client/mayfly.h"
 
 #include <fcntl.h>
 #include <sys/ioctl.h>

@@ -25,7 +25,7 @@ def run_steps(store, tmp_path):
 def test_example_resumes_from_its_last_declaration(store, tmp_path):
     library_directory = BIN_DIRECTORY.parent / "lib"
     subprocess.run(["cc", "-Wall", "-Werror", EXAMPLE_PATH,
-                    f"-I{REPOSITORY_DIRECTORY}/src/client/library", f"-L{library_directory}",
+                    f"-I{REPOSITORY_DIRECTORY}/src/client", f"-L{library_directory}",
                     f"-Wl,-rpath,{library_directory}", "-lmayfly", "-o", tmp_path / "count"],
                    check=True)
     command = ["--checkpoint", "/state", tmp_path / "saved", "--", tmp_path / "count"]
