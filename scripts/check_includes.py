@@ -9,6 +9,8 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "src"
 # The client runs inside applications. It links no library, but shares headers with these.
 CLIENT_INCLUDES = {"base", "client", "fs", "fuse", "ipc"}
 CLIENT_SERVER = "ipc"
+# These need nothing else of their library, so any library may include them.
+STANDALONE_HEADERS = {"frontend/fuse/mount/kernel_version.h"}
 
 
 @functools.cache
@@ -41,7 +43,8 @@ def main() -> int:
         owner = find_owner(path)
         permitted_libraries = find_permitted_libraries(owner) if owner else set()
         for header in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
-            if find_owner((SOURCE_DIRECTORY / header).resolve()) not in permitted_libraries:
+            header_owner = find_owner((SOURCE_DIRECTORY / header).resolve())
+            if header_owner not in permitted_libraries and header not in STANDALONE_HEADERS:
                 print(f"{path}: the library {owner} may not include {header}")
                 has_finding = True
     return int(has_finding)
