@@ -54,7 +54,8 @@ nothing. The file has 64 KiB.
 | `open` and `close` outside the store | 2, 1, 2 | 3, 3, 2 | 2, 2, 2 | 3, 3, 3 |
 
 An open sends no further request. A mapping sends four or five more to its own daemon in the cached mode, one more in the direct mode, and
-none to another node.
+none to another node. In the cached mode, a `read` of a range that a writable mapping has touched now waits for the writeback of the
+file, and a `write` there drops its pages. That was not measured.
 
 ## Wrong guesses
 
