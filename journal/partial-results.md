@@ -26,6 +26,9 @@ The leader dismisses a copy by renaming it. A carried line already ends with its
 outlasts a kill of the resumed attempt. The pattern is applied at the restart instead of the precopy, because a user learns
 that it is needed from a failed restart.
 
+The first version resolved withheld results only after a restore. A job that was preempted before its first commit then
+failed for its open files although it started afresh, so such a start now dismisses them all.
+
 A result with unsynced writes had no precopy at all, and only a message named it. It is now copied once, so that it is withheld.
 A file that was never closed or synced has none: no checkpoint can rely on it, and `mkstemp` names would fail every restart.
 

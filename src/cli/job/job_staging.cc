@@ -249,9 +249,9 @@ Status JobStaging::stage_in() {
   copied_inputs_ = select_copied_inputs(transfers, plan_);
   if (!restores.empty()) RETURN_IF_ERROR(protect_earlier_results());
   RETURN_IF_ERROR(prepare_carried_lines(plan_, restores));
-  if (!restores.empty()) {
-    RETURN_IF_ERROR(
-        resolve_withheld_results(plan_, get_control_directory(get_first_checkpoint(plan_))));
+  if (std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint)) {
+    RETURN_IF_ERROR(resolve_withheld_results(
+        plan_, get_control_directory(get_first_checkpoint(plan_)), !restores.empty()));
   }
   RETURN_IF_ERROR(exclude_checkpoint_files(transfers, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());

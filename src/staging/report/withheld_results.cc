@@ -59,9 +59,21 @@ void resolve_results_of(Transfer& stage_out, const std::vector<ReportLine>& line
   stage_out.withheld_directories.assign(directories.begin(), directories.end());
 }
 
+void dismiss_results_of(Transfer stage_out, std::string_view job_label,
+                        const std::vector<ReportLine>& lines) {
+  stage_out.replaced_directory =
+      staging::get_replaced_directory(stage_out.archive_directory, job_label);
+  for (const ReportLine& line : lines) {
+    if (const std::optional<std::string> path = find_withheld_path(stage_out, line))
+      std::ignore =
+          dismiss_withheld_result(get_posix_archive(), stage_out, *path, get_file_path(line));
+  }
+}
+
 }  // namespace
 
-Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_directory) {
+Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_directory,
+                                bool is_resumed) {
   std::vector<ReportLine> lines;
   RETURN_IF_ERROR(read_with_carried_lines(
       plan.report_paths.report, control_directory, [](const LineHandler&) { return Status(); },
@@ -70,7 +82,12 @@ Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_d
       }));
   std::vector<ReportLine> published_lines;
   for (Transfer& transfer : plan.transfers) {
-    if (!transfer.is_checkpoint) resolve_results_of(transfer, lines, published_lines);
+    if (transfer.is_checkpoint) continue;
+    if (is_resumed) {
+      resolve_results_of(transfer, lines, published_lines);
+    } else {
+      dismiss_results_of(transfer, plan.policy.job_label, lines);
+    }
   }
   if (published_lines.empty()) return {};
   return add_carried_lines(plan.report_paths.report, control_directory, published_lines);

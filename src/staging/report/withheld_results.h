@@ -11,10 +11,12 @@
 
 namespace mayfly {
 
-/// Begins a later attempt of `plan`, whose carried lines are complete. Publishes the withheld
-/// results that `--allow-unclosed` matches, dismisses those that the filters exclude, and sets
-/// `Transfer::withheld_directories` for the others.
-Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_directory);
+/// Begins an attempt of `plan`, whose carried lines are complete. Publishes the withheld results
+/// that `--allow-unclosed` matches, dismisses those that the filters exclude, and sets
+/// `Transfer::withheld_directories` for the others. Without `is_resumed` it dismisses all, because
+/// no checkpoint relies on them.
+Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_directory,
+                                bool is_resumed);
 
 /// Returns the result of `stage_out` for which `line` has a withheld copy, as a relative path.
 std::optional<std::string> find_withheld_path(const Transfer& stage_out, const ReportLine& line);

@@ -23,7 +23,7 @@ def run_attempt(store, tmp_path):
             "--checkpoint", "/state", tmp_path / "state", "--checkpoint-marker", "DONE", "--report",
             tmp_path / "report", "--", sys.executable, PROGRAM, tmp_path, step, ending)
         if isinstance(ending, str):
-            assert job.stdout.readline() == "committed\n"
+            assert job.stdout.readline() == "ready\n"
         if ending == "kill":
             return kill_job(store, job)
         if ending == "terminate":
@@ -103,6 +103,13 @@ def test_equal_name_in_another_directory_replaces_no_result(run_attempt):
 def test_resumed_job_ignores_a_result_that_the_earlier_attempt_has_removed(run_attempt):
     run_attempt("crash_and_remove_after_commit", "kill")
     run_attempt("do_nothing", 0)
+
+
+def test_job_that_starts_afresh_ignores_an_open_result(store, run_attempt, tmp_path):
+    run_attempt("sync_without_a_commit", "terminate")
+    run_attempt("write_in_subdirectory", 0)
+    assert not (tmp_path / "results/table").exists()
+    store.run_cli("verify", tmp_path / "report")
 
 
 def test_exclusion_dismisses_a_temporary_result(store, run_attempt, tmp_path):

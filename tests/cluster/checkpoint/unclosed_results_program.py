@@ -94,7 +94,13 @@ def crash_and_remove_after_commit():
     TABLE.unlink()
     while not any(path.stat().st_size for path in ARCHIVE.glob("**/retained-*")):
         time.sleep(0.05)
-    print("committed", flush=True)
+    print("ready", flush=True)
+    time.sleep(300)
+
+
+def sync_without_a_commit():
+    sync()
+    print("ready", flush=True)
     time.sleep(300)
 
 
@@ -138,5 +144,5 @@ if __name__ == "__main__":
     globals()[sys.argv[2]]()
     commit_checkpoint()
     if not sys.argv[3].isdigit():
-        print("committed", flush=True)
+        print("ready", flush=True)
         time.sleep(300)
