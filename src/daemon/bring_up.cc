@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <thread>
 
-#include "cluster/placement/view.h"
+#include "cluster/placement/failure_domains.h"
 #include "daemon/first_start.h"
 #include "daemon/launcher_loss.h"
 #include "daemon/mount_block.h"
 #include "daemon/node_checks.h"
+#include "daemon/node_location.h"
 #include "daemon/srun_link.h"
 #include "runtime/tcp/socket.h"
 #include "staging/transfer/paths.h"
@@ -32,11 +33,16 @@ Incarnation make_next_incarnation(Incarnation previous) {
 }
 
 Result<NodeTable> make_node_table(const std::vector<std::string>& encoded_nodes,
-                                  const std::vector<std::string>& exclusion_causes) {
+                                  const Roster& roster) {
   NodeTable nodes;
   for (NodeId rank; rank.value < encoded_nodes.size(); ++rank.value) {
-    if (const std::string& cause = exclusion_causes[rank.value]; !cause.empty()) {
-      nodes.push_back({.rank = rank, .host_index = kExcludedHostIndex, .exclusion_cause = cause});
+    if (const std::string& cause = roster.exclusion_causes[rank.value]; !cause.empty()) {
+      nodes.push_back({.rank = rank,
+                       .host_index = kExcludedHostIndex,
+                       .exclusion_cause = cause,
+                       .domain_name = roster.domains.domain_names[rank.value],
+                       .domain_source = roster.domains.source,
+                       .first_domain_id = kExcludedDomainId});
     } else {
       ASSIGN_OR_RETURN(nodes.emplace_back(), decode<NodeDescription>(encoded_nodes[rank.value]));
     }
@@ -44,11 +50,22 @@ Result<NodeTable> make_node_table(const std::vector<std::string>& encoded_nodes,
   return nodes;
 }
 
+std::vector<uint32_t> make_first_domain_ids(const Roster& roster) {
+  std::vector<uint32_t> domain_ids;
+  for (size_t rank = 0; rank < roster.addresses.size(); ++rank) {
+    const bool is_excluded = !roster.exclusion_causes[rank].empty();
+    domain_ids.push_back(is_excluded ? kExcludedDomainId
+                                     : make_domain_id(roster.domains.domain_names[rank]));
+  }
+  return domain_ids;
+}
+
 /// Returns the options that apply to the store as a whole. The others may differ between nodes.
 std::string format_shared_options(const ClusterSettings& settings) {
-  return fmt::format("--min-nodes {} --archive-bandwidth {} --archive-concurrency {}",
+  return fmt::format("--min-nodes {} --archive-bandwidth {} --archive-concurrency {}{}",
                      settings.min_node_count, settings.archive_limits.bytes_per_second,
-                     settings.archive_limits.concurrency);
+                     settings.archive_limits.concurrency,
+                     settings.failure_domain_rule.empty() ? "" : " --failure-domain");
 }
 
 class BringUp {
@@ -248,15 +265,17 @@ class BringUp {
     ASSIGN_OR_RETURN(server_.roster,
                      rendezvous_->register_rank(
                          {server_.transport_listener.address.to_string(), get_local_host_name(),
-                          format_shared_options(settings_), settings_.mount_directory}));
+                          format_shared_options(settings_), settings_.mount_directory,
+                          location_.domain_name, location_.switch_name}));
     server_.first_addresses = server_.roster.addresses;
-    const std::vector<std::string> exclusion_causes = server_.roster.exclusion_causes;
+    server_.first_domain_ids = make_first_domain_ids(server_.roster);
+    const Roster roster = server_.roster;  // The data process takes `server_`.
     const std::vector<uint32_t>& host_indexes = server_.roster.host_indexes;
     RETURN_IF_ERROR(share_failure(
         start_data_process(std::ranges::count(host_indexes, host_indexes[options_.rank.value]),
                            server_.roster.mount_user_counts[options_.rank.value] > 1)));
     ASSIGN_OR_RETURN(const auto all_details, rendezvous_->report_started(encode(self_).bytes));
-    ASSIGN_OR_RETURN(node_.store.nodes, make_node_table(all_details, exclusion_causes));
+    ASSIGN_OR_RETURN(node_.store.nodes, make_node_table(all_details, roster));
     RETURN_IF_ERROR(share_failure(node_.state->save_store(node_.store)));
     RETURN_IF_ERROR(share_failure(node_.data_process->check_replicated_write(
         self_.mount, options_.rank, deadline_, interrupt_descriptor_)));
@@ -307,6 +326,9 @@ class BringUp {
     if (is_first_rank()) claim_rendezvous_port();
     RETURN_IF_ERROR(check_node(*options_.rendezvous));
 
+    nodes[options_.rank.value].domain_name =
+        select_domain_for_join(nodes, options_.rank, location_);
+    server_.roster.domains.source = previous.domain_source;
     nodes[options_.rank.value].host_name = get_local_host_name();
     node_.store.nodes = std::move(nodes);
     server_.incarnation = make_next_incarnation(previous.incarnation);
@@ -314,6 +336,8 @@ class BringUp {
       server_.roster.addresses.push_back(node.transport.to_string());
       server_.first_addresses.push_back(node.is_restarted() ? "" : node.transport.to_string());
       server_.roster.host_indexes.push_back(node.host_index);
+      server_.roster.domains.domain_names.push_back(node.domain_name);
+      server_.first_domain_ids.push_back(node.first_domain_id);
     }
     const NodeTable local_nodes = node_.store.get_local_nodes();
     const bool shares_mount_directory = std::ranges::any_of(local_nodes, [&](const auto& node) {
@@ -342,6 +366,7 @@ class BringUp {
   /// Does what needs no other rank, so that a bad node is reported without waiting for slow ones.
   Status check_node(const Address& peer) {
     RETURN_IF_ERROR(check_fuse_access());
+    ASSIGN_OR_RETURN(location_, find_node_location(settings_.failure_domain_rule, options_.rank));
     RETURN_IF_ERROR(open_listeners(peer));
     RETURN_IF_ERROR(
         install_srun_wrapper(node_.state->get_cleanup_list(), settings_.state_directory));
@@ -377,7 +402,10 @@ class BringUp {
              .supervisor_pid = ::getpid(),
              .host_index = server_.roster.host_indexes[options_.rank.value],
              .mount = mount,
-             .memory_limit_bytes = server_.resources.memory_bytes};
+             .memory_limit_bytes = server_.resources.memory_bytes,
+             .domain_name = server_.roster.domains.domain_names[options_.rank.value],
+             .domain_source = server_.roster.domains.source,
+             .first_domain_id = server_.first_domain_ids[options_.rank.value]};
     ASSIGN_OR_RETURN(node_.data_process,
                      DataProcess::start(std::move(server_), secret_, *node_.mount, node_.log, [&] {
                        rendezvous_ = nullptr;
@@ -412,6 +440,7 @@ class BringUp {
   uint32_t min_node_count_ = settings_.min_node_count;
   DataServerOptions server_;
   HostCapacity host_;
+  NodeLocation location_;
   NodeDescription self_;
   std::filesystem::path abandoned_mount_;
   std::optional<Address> first_supervisor_;  ///< Is set if this rank has entered the rendezvous.

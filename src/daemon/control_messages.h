@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "replication/traffic_counters.h"
+#include "runtime/rendezvous/domain_assignment.h"
 #include "runtime/tcp/address.h"
 #include "staging/job/discarded_paths.h"
 #include "staging/job/job_ending.h"
@@ -30,12 +31,16 @@ struct NodeDescription {
   uint16_t control_port = 0;  ///< Of the data process, on the host of `transport`.
   int32_t pid = 0;            ///< Of the data process.
   int32_t supervisor_pid = 0;
-  uint32_t host_index = 0;  ///< Of the rank's first incarnation, since placement depends on it.
+  uint32_t host_index =
+      0;  ///< Of the rank's first incarnation, since the transport's secret has it.
   std::string mount;
   uint64_t memory_limit_bytes = 0;
-  /// Why bring-up excluded the rank. Of the other fields, only `rank` and `host_index` are then
-  /// set.
+  /// Why bring-up excluded the rank. Of the other fields, only `rank`, `host_index` and those of
+  /// the domain are then set.
   std::string exclusion_cause;
+  std::string domain_name;
+  DomainSource domain_source = DomainSource::kBlocks;  ///< The same for all ranks.
+  uint32_t first_domain_id = 0;                        ///< In the first view.
 
   bool is_excluded() const { return !exclusion_cause.empty(); }
   bool is_restarted() const { return incarnation.value != 0; }
@@ -103,6 +108,9 @@ struct NodeReport {
   Epoch epoch;
   uint64_t eviction_count = 0;
   std::vector<NodeId> evicted_nodes;
+  std::vector<NodeId> voters;
+  std::vector<NodeId> plan_holders;
+  uint32_t same_domain_shard_count = 0;  ///< Protected, but with both copies in one failure domain.
   uint32_t syncing_shard_count = 0;
   uint32_t reprotected_shard_count = 0;  ///< Since `syncing_shard_count` was last 0.
   uint32_t unavailable_shard_count = 0;

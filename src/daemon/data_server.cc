@@ -18,6 +18,7 @@
 #include "runtime/tcp/tcp_transport.h"
 #include "staging/archive/posix_archive.h"
 #include "staging/archive/thread_pool.h"
+#include "staging/job/plan_holders.h"
 #include "staging/transfer/service.h"
 #include "storage/file_disk.h"
 
@@ -122,17 +123,18 @@ class DataServer {
     store_ = create_store(*executor_, disk_.get(),
                           {get_budget().store_bytes, options_.resources.disk_bytes});
     const Address& address = options_.transport_listener.address;
-    membership_ =
-        create_membership(*executor_, *endpoint_,
-                          {.host_indexes = options_.roster.host_indexes,
-                           .shard_count = layout.shard_count,
-                           .incarnation = options_.incarnation,
-                           .address = address.to_string(),
-                           .exited_predecessor = options_.exited_predecessor,
-                           .first_addresses = std::move(options_.first_addresses),
-                           .has_predecessor_exited = std::bind_front(is_listener_closed, address),
-                           .startup_grace = options_.settings.deadline,
-                           .get_processor_time = get_processor_time});
+    membership_ = create_membership(
+        *executor_, *endpoint_,
+        {.domain_ids = options_.first_domain_ids,
+         .shard_count = layout.shard_count,
+         .incarnation = options_.incarnation,
+         .address = address.to_string(),
+         .own_domain_id = make_domain_id(options_.roster.domains.domain_names[options_.rank.value]),
+         .exited_predecessor = options_.exited_predecessor,
+         .first_addresses = std::move(options_.first_addresses),
+         .has_predecessor_exited = std::bind_front(is_listener_closed, address),
+         .startup_grace = options_.settings.deadline,
+         .get_processor_time = get_processor_time});
     membership_->add_observer([this](const auto&...) {
       count_reprotected_shards();
       report_replacement();
@@ -270,23 +272,27 @@ class DataServer {
     const View& view = membership_->get_view();
     const StoreUsage usage = store_->get_usage();
     const bool is_retired = view.is_retired(options_.rank);
-    NodeReport report{.memory_used_bytes = usage.memory_used_bytes,
-                      .disk_used_bytes = usage.disk_used_bytes,
-                      .capacity_bytes = is_retired ? 0 : space.capacity_bytes,
-                      .used_bytes = is_retired ? 0 : space.capacity_bytes - space.available_bytes,
-                      .has_lease = membership_->has_lease(),
-                      .is_retired = is_retired,
-                      .has_failed_disk = store_->get_disk_health().state >= DiskState::kStalled,
-                      .is_sole_survivor = membership_->is_sole_survivor(),
-                      .has_stage_out_plan = staging_->has_stage_out_plan(),
-                      .has_job = staging_->has_job(),
-                      .epoch = view.get_epoch(),
-                      .eviction_count = view.get_eviction_count(),
-                      .syncing_shard_count = view.count_shards(ShardState::kSyncing),
-                      .reprotected_shard_count = reprotected_shard_count_,
-                      .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
-                                                 view.count_shards(ShardState::kLost),
-                      .counters = node_->get_counters()};
+    NodeReport report{
+        .memory_used_bytes = usage.memory_used_bytes,
+        .disk_used_bytes = usage.disk_used_bytes,
+        .capacity_bytes = is_retired ? 0 : space.capacity_bytes,
+        .used_bytes = is_retired ? 0 : space.capacity_bytes - space.available_bytes,
+        .has_lease = membership_->has_lease(),
+        .is_retired = is_retired,
+        .has_failed_disk = store_->get_disk_health().state >= DiskState::kStalled,
+        .is_sole_survivor = membership_->is_sole_survivor(),
+        .has_stage_out_plan = staging_->has_stage_out_plan(),
+        .has_job = staging_->has_job(),
+        .epoch = view.get_epoch(),
+        .eviction_count = view.get_eviction_count(),
+        .voters = membership_->get_voters(),
+        .plan_holders = staging::select_plan_holders(view),
+        .same_domain_shard_count = static_cast<uint32_t>(view.get_same_domain_shards().size()),
+        .syncing_shard_count = view.count_shards(ShardState::kSyncing),
+        .reprotected_shard_count = reprotected_shard_count_,
+        .unavailable_shard_count =
+            view.count_shards(ShardState::kWaiting) + view.count_shards(ShardState::kLost),
+        .counters = node_->get_counters()};
     if (request.lists_damaged_files)
       report.damaged_files = node_->list_damaged_files(kMaxDamagedFileCount);
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {

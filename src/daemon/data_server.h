@@ -16,6 +16,7 @@ struct DataServerOptions {
   std::optional<Incarnation> exited_predecessor;  ///< See `MembershipOptions`.
   std::vector<std::string> first_addresses;       ///< See `MembershipOptions`.
   Roster roster;
+  std::vector<uint32_t> first_domain_ids;  ///< By rank, in the first view.
   NodeResources resources;
   Listener transport_listener;
   Listener control_listener;

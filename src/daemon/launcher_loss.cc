@@ -7,7 +7,7 @@
 
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
-#include "staging/job/plan_guard.h"
+#include "staging/job/plan_holders.h"
 
 namespace mayfly {
 namespace {
@@ -27,6 +27,13 @@ namespace {
     ::_exit(get_signal_exit_code(number));
   }
   ::_exit(WIFSIGNALED(status) ? get_signal_exit_code(WTERMSIG(status)) : WEXITSTATUS(status));
+}
+
+/// Returns the holders of the plan in the first view.
+std::vector<NodeId> list_first_holders(const StoreAccess& store) {
+  std::vector<uint32_t> domain_ids(store.nodes.size());
+  std::ranges::transform(store.nodes, domain_ids.begin(), &NodeDescription::first_domain_id);
+  return staging::select_plan_holders(View(std::move(domain_ids), /*shard_count=*/0));
 }
 
 }  // namespace
@@ -75,10 +82,8 @@ PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank, PlanScop
   const Result<NodeReport> own_report =
       call_server(store.nodes[rank.value].get_control_address(), store.secret, GetNodeReport{}, {});
   std::vector<Address> holders;
-  for (const NodeDescription& node : store.nodes) {
-    if (holders.size() == staging::kPlanHolderCount) break;
-    if (own_report && std::ranges::binary_search(own_report->evicted_nodes, node.rank)) continue;
-    holders.push_back(node.get_control_address());
+  for (const NodeId holder : own_report ? own_report->plan_holders : list_first_holders(store)) {
+    holders.push_back(store.nodes[holder.value].get_control_address());
   }
   return get_plan_progress(call_servers(holders, store.secret, GetNodeReport{}, {}), scope);
 }

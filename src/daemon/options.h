@@ -52,6 +52,7 @@ struct ClusterSettings {
   /// synchronized. Turn it on for jobs that check `close` and rewrite unfinished files after a
   /// fault. See journal/write-behind.md.
   bool uses_write_behind = false;
+  std::string failure_domain_rule;  ///< See `parse_domain_rule`. Empty for the default.
   std::string interface;
   PortRange ports;
   std::string s3_interface;  ///< Empty for the loopback address.

@@ -40,6 +40,7 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   add_option("--mount", settings.mount_directory);
   add_option("--disk-dir", settings.disk_directory);
   add_option("--log-dir", settings.log_directory);
+  add_option("--failure-domain", settings.failure_domain_rule);
   add_option("--interface", settings.interface);
   add_option("--s3-interface", settings.s3_interface);
   add_option("--memory", format_size_option(settings.memory));

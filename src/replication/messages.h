@@ -106,6 +106,7 @@ struct OfferBackup {
   /// Set if the sender is short of space: the migration helps if the target keeps more than this.
   std::optional<uint64_t> min_free_bytes;
   bool evens_copy_counts = false;
+  bool separates_domains = false;  ///< The backup leaves the failure domain of its primary.
 };
 
 /// Ends the backfill of a migration's target. Fails with EAGAIN until the target has applied the

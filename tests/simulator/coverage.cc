@@ -20,6 +20,7 @@ std::string_view get_name(CoveragePoint point) {
                                  "20% packet loss",
                                  "slow link",
                                  "slow node",
+                                 "domain crash",
                                  "eviction with a lock",
                                  "eviction with an unnamed file",
                                  "fenced operation",

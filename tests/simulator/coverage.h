@@ -23,6 +23,7 @@ enum class CoveragePoint : uint8_t {
   kPacketLoss,
   kSlowLink,
   kSlowNode,
+  kDomainCrash,              ///< Of several nodes, which the store had to survive.
   kEvictionWithLock,         ///< The node returned and used the handle again.
   kEvictionWithUnnamedFile,  ///< Likewise.
   kFencedOperation,

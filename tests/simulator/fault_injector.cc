@@ -19,6 +19,17 @@ bool is_protected(const View& view) {
   return view.count_shards(ShardState::kProtected) == view.get_shard_count();
 }
 
+size_t count_domains(const View& view, bool (View::*is_counted)(NodeId) const) {
+  std::set<uint32_t> domain_ids;
+  for (const NodeId node : view.get_members()) {
+    if ((view.*is_counted)(node)) domain_ids.insert(view.get_domains().get_domain_id(node));
+  }
+  return domain_ids.size();
+}
+
+/// With fewer, one domain has at least half of the voters.
+constexpr size_t kMinDomainCount = 3;
+
 std::vector<NodeId> draw_node_order(Simulation& simulation, uint32_t node_count) {
   std::vector<NodeId> nodes;
   for (uint32_t rank = 0; rank < node_count; ++rank) {
@@ -57,9 +68,11 @@ void FaultInjector::schedule_faults(Duration period) {
   }
 }
 
-void FaultInjector::handle_new_view() {
+void FaultInjector::handle_new_view(const ViewChange& change) {
   record_excess_faults();
   const View& view = cluster_.get_latest_view();
+  may_have_same_domain_shards_ |=
+      !change.replaced.empty() || count_domains(view, &View::is_storage_member) < 2;
   for (const NodeId node : view.get_members()) {
     if (view.is_retired(node)) coverage_.mark_point(CoveragePoint::kRetirement);
   }
@@ -120,6 +133,8 @@ void FaultInjector::inject_fault(Fault fault, std::optional<NodeId> victim) {
       return slow_down_node(nodes[0]);
     case Fault::kCrash:
       return crash_node(nodes[0]);
+    case Fault::kDomainCrash:
+      return crash_domain(nodes[0]);
     case Fault::kRetirement:
       return retire_node(nodes[0]);
     default:
@@ -210,10 +225,25 @@ void FaultInjector::crash_node(NodeId node) {
     if (!scenario_.allows_excess_crashes) return;
     history_.allow_data_loss();
   }
+  kill_node(node, simulation_.draw_bool(0.5), is_tolerable ? "crash" : "excess crash");
+}
+
+void FaultInjector::crash_domain(NodeId node) {
+  if (!is_domain_crash_tolerable()) return;
+  const FailureDomains& domains = cluster_.get_latest_view().get_domains();
+  std::vector<NodeId> victims = cluster_.get_live_nodes();
+  std::erase_if(victims, [&](NodeId other) { return !domains.share_domain(other, node); });
+  if (victims.size() > 1) coverage_.mark_point(CoveragePoint::kDomainCrash);
+  has_crashed_domain_ = true;
+  const bool announces_exit = simulation_.draw_bool(0.5);
+  for (const NodeId victim : victims) kill_node(victim, announces_exit, "domain crash");
+}
+
+void FaultInjector::kill_node(NodeId node, bool announces_exit, std::string_view kind) {
   ++history_.crash_count;
-  cluster_.crash_node(node, simulation_.draw_bool(0.5));
+  cluster_.crash_node(node, announces_exit);
   record_excess_faults();  // The node may have been the only one to know the latest view.
-  std::string description = fmt::format("{}crash of node {}", is_tolerable ? "" : "excess ", node);
+  std::string description = fmt::format("{} of node {}", kind, node);
   if (!scenario_.allows_excess_crashes && simulation_.draw_bool(0.25)) {
     spdlog::info("fault: permanent {}", description);
   } else {
@@ -281,6 +311,11 @@ void FaultInjector::record_excess_faults() {
   const bool has_two_members = view.get_member_count() == 2;
   // A node may crash just after the leader has chosen it as one of the last two members.
   if (has_two_members && has_dead_member()) history_.allow_data_loss();
+  // Likewise, a domain may crash just before the eviction of a third one.
+  has_crashed_domain_ = has_crashed_domain_ && has_dead_member();
+  if (has_crashed_domain_ && count_domains(view, &View::is_member) < kMinDomainCount) {
+    history_.allow_data_loss();
+  }
   const bool is_disk_damaged = is_disk_failing_ || history_.may_have_corrupt_blocks;
   if (is_disk_damaged && (has_two_members || !is_protected(view))) {
     // The damaged copy may be the only one in reach, and the source of a backfill.
@@ -301,6 +336,13 @@ bool FaultInjector::is_crash_tolerable(NodeId node) const {
   const View& view = cluster_.get_latest_view();
   if (view.get_member_count() == 2 && view.is_member(node)) return false;
   return history_.crash_count == 0 || (is_protected(view) && !has_dead_member());
+}
+
+bool FaultInjector::is_domain_crash_tolerable() const {
+  const View& view = cluster_.get_latest_view();
+  return is_protected(view) && !has_dead_member() &&
+         count_domains(view, &View::is_member) >= kMinDomainCount &&
+         (!may_have_same_domain_shards_ || view.get_same_domain_shards().empty());
 }
 
 void FaultInjector::schedule_repair(std::string description, std::function<void()> repair,

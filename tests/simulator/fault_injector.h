@@ -22,7 +22,7 @@ class FaultInjector {
   void schedule_faults(Duration period);
 
   /// May inject a further fault into the failover or backfill that a new view starts.
-  void handle_new_view();
+  void handle_new_view(const ViewChange& change);
 
   /// Ends all faults, and injects no more.
   void heal_faults();
@@ -43,6 +43,9 @@ class FaultInjector {
   /// Pauses overlap, and a node runs while it has none.
   void add_pauses(NodeId node, int count);
   void crash_node(NodeId node);
+  void crash_domain(NodeId node);
+  /// `kind` describes the crash in the trace.
+  void kill_node(NodeId node, bool announces_exit, std::string_view kind);
   void damage_disk();
   /// Most stores never use their disk, so this skips the detection.
   void retire_node(NodeId id);
@@ -54,6 +57,9 @@ class FaultInjector {
 
   /// Returns whether the store must survive a crash of `node` now without losing anything.
   bool is_crash_tolerable(NodeId node) const;
+
+  /// Likewise for a whole failure domain. It relies on the promise, not on the placement.
+  bool is_domain_crash_tolerable() const;
 
   /// Calls `repair` after a random duration, or in `heal_faults`.
   void schedule_repair(std::string description, std::function<void()> repair,
@@ -68,6 +74,8 @@ class FaultInjector {
   const NodeId faulty_disk_node_;
   bool is_healed_ = false;
   bool is_disk_failing_ = false;
+  bool may_have_same_domain_shards_ = false;  ///< A view has had one of the causes of `View`.
+  bool has_crashed_domain_ = false;
   uint32_t remaining_view_faults_;
   uint64_t next_repair_id_ = 0;
   std::map<uint64_t, std::function<void()>> repairs_;

@@ -1,5 +1,7 @@
 #include "simulator/scenario.h"
 
+#include <fmt/ranges.h>
+
 namespace mayfly {
 namespace {
 
@@ -114,15 +116,25 @@ void draw_lock_contention(Simulation& simulation, Scenario& scenario) {
   scenario.faults.insert(scenario.faults.end(), scenario.faults.size() + 1, Fault::kLongPause);
 }
 
+/// A store survives the loss of a domain only if it has three.
+void draw_failure_domains(Simulation& simulation, Scenario& scenario) {
+  if (scenario.cluster.node_count < 6 || !simulation.draw_bool(0.7)) return;
+  scenario.cluster.domain_ids = simulation.draw_element<std::vector<uint32_t>>(
+      {{0, 0, 1, 1, 2, 2, 3}, {0, 0, 0, 1, 1, 2, 2}, {0, 1, 0, 2, 0, 3, 1}});
+  scenario.cluster.domain_ids.resize(scenario.cluster.node_count);
+  scenario.faults.insert(scenario.faults.end(), scenario.faults.size() / 2 + 1,
+                         Fault::kDomainCrash);
+}
+
 }  // namespace
 
 std::string Scenario::to_string() const {
   return fmt::format(
-      "nodes={} shards={} chunk_size={} store_bytes={} disk_bytes={} io_timeout={}s "
+      "nodes={} domains={} shards={} chunk_size={} store_bytes={} disk_bytes={} io_timeout={}s "
       "clients_per_node={} names={} faults={} excess_crashes={}",
-      cluster.node_count, cluster.shard_count, cluster.chunk_size, cluster.budget.store_bytes,
-      cluster.disk_bytes, cluster.io_timeout / 1s, clients_per_node, name_count, fault_count,
-      allows_excess_crashes);
+      cluster.node_count, fmt::join(cluster.domain_ids, ","), cluster.shard_count,
+      cluster.chunk_size, cluster.budget.store_bytes, cluster.disk_bytes, cluster.io_timeout / 1s,
+      clients_per_node, name_count, fault_count, allows_excess_crashes);
 }
 
 Scenario draw_scenario(Simulation& simulation) {
@@ -134,6 +146,7 @@ Scenario draw_scenario(Simulation& simulation) {
   add_weighted_subset(simulation, 0.5, scenario.faults);
   draw_lock_contention(simulation, scenario);
   draw_storage(simulation, scenario);
+  draw_failure_domains(simulation, scenario);
   scenario.fault_count = scenario.faults.empty() ? 0 : simulation.draw_between(0, 10);
   scenario.allows_excess_crashes = simulation.draw_bool(0.15);
   return scenario;

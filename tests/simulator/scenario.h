@@ -51,9 +51,10 @@ enum class Fault : uint8_t {
   kLongPause,  ///< Of one node, mostly until all faults heal.
   kSlowNode,   ///< One node runs for 1 ms in every 100 ms.
   kCrash,
-  kDiskFault,   ///< Errors, wrong bytes, slowness, a lack of space or a hang.
-  kRetirement,  ///< A node reports a failed disk, although its copies stay readable.
-  kCount,
+  kDiskFault,    ///< Errors, wrong bytes, slowness, a lack of space or a hang.
+  kRetirement,   ///< A node reports a failed disk, although its copies stay readable.
+  kCount,        ///< Of the faults that any cluster can have.
+  kDomainCrash,  ///< All nodes of a failure domain crash at once.
 };
 
 /// The parameters of one run. Each seed omits many actions and faults entirely, because some

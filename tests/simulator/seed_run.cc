@@ -138,7 +138,7 @@ class SeedRun {
         migration_count_ += std::ranges::count(change.migration_steps, MigrationAction::kCommit,
                                                &MigrationStep::action);
         if (simulation_.draw_bool(0.3)) workload_.start_burst();
-        injector_.handle_new_view();
+        injector_.handle_new_view(change);
       });
       node.get_disk().set_damage_observer(
           std::bind_front(&checker::History::record_damage, &history_));

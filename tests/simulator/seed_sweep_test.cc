@@ -101,6 +101,11 @@ INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,
 INSTANTIATE_TEST_SUITE_P(RetirementRules, PlantedBugTest, testing::Values("last_copy_withdrawn"),
                          [](const auto& info) { return info.param; });
 
+INSTANTIATE_TEST_SUITE_P(DomainRules, PlantedBugTest,
+                         testing::Values("backup_ignores_domains", "migration_ignores_domains",
+                                         "voters_ignore_domains"),
+                         [](const auto& info) { return info.param; });
+
 INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
                          testing::Values("delegated_locks_ignored", "locked_file_delegated",
                                          "grace_period_skipped", "session_not_fenced",

@@ -17,13 +17,14 @@ int64_t draw_drift_ppm(Simulation& simulation, int64_t limit) {
 
 MembershipOptions make_membership_options(Simulation& simulation, const SimulatedExecutor& executor,
                                           const ClusterOptions& options, Incarnation incarnation) {
-  std::vector<uint32_t> host_indexes(options.node_count);
-  std::iota(host_indexes.begin(), host_indexes.end(), 0);
+  std::vector<uint32_t> domain_ids(options.node_count);
+  std::iota(domain_ids.begin(), domain_ids.end(), 0);
+  if (!options.domain_ids.empty()) domain_ids = options.domain_ids;
   std::optional<Incarnation> exited_predecessor;
   if (incarnation.value > 0 && simulation.draw_bool(0.5))
     exited_predecessor = {incarnation.value - 1};
   return {
-      .host_indexes = std::move(host_indexes),
+      .domain_ids = std::move(domain_ids),
       .shard_count = options.shard_count,
       .incarnation = incarnation,
       .exited_predecessor = exited_predecessor,

@@ -15,6 +15,7 @@ class SimulatedNode;
 
 struct ClusterOptions {
   uint32_t node_count = 3;
+  std::vector<uint32_t> domain_ids;  ///< By rank. If it is empty, each node is a failure domain.
   uint32_t shard_count = 8;
   uint64_t chunk_size = 4 * kBlockSize;
   MemoryBudget budget = {.store_bytes = 64 * kMiB,

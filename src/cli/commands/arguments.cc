@@ -9,6 +9,7 @@
 
 #include "cli/commands/option_values.h"
 #include "cli/commands/staging_options.h"
+#include "daemon/node_location.h"
 #include "daemon/system.h"
 
 namespace mayfly {
@@ -71,6 +72,10 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "Number of daemons (default: one for each node of the job; 4 if local)");
   add_parsed_option(app, "--min-nodes", "N", settings.min_node_count, parse_node_count,
                     "Continue without failed or late nodes while N remain (default: all nodes)");
+  add_parsed_option(app, "--failure-domain", "RULE", settings.failure_domain_rule,
+                    parse_domain_rule,
+                    "Nodes that may die together: ranks:N, env:VARIABLE, file:PATH, or a daemon's "
+                    "NAME (default: Slurm's leaf switches, else 8 blocks of ranks)");
   add_parsed_option(app, "--memory", "SIZE", settings.memory, parse_size,
                     "Limit of each daemon's resident memory (default: 50%)");
   add_parsed_option(app, "--disk", "SIZE", settings.disk, parse_disk_size,
@@ -345,6 +350,13 @@ class ArgumentParser {
   }
 
   Status complete_launch_options() {
+    if (const std::string& rule = get_settings().failure_domain_rule;
+        !rule.empty() && is_domain_name(rule)) {
+      return make_error(EINVAL,
+                        "--failure-domain {} would put all daemons into one domain; use ranks:N, "
+                        "env:VARIABLE or file:PATH",
+                        rule);
+    }
     const Launcher launcher = launcher_.value_or(detect_launcher(get_value_));
     arguments_.launch.launcher = launcher;
     uint32_t& node_count = get_settings().node_count;

@@ -28,7 +28,9 @@ std::vector<Measurement> list_measurements(const StoreStatus& status) {
        "Shards with fewer than two complete copies."},
       {"unavailable_shards", kGauge, status.unavailable_shard_count, "Shards that no node serves."},
       {"reprotected_shards", kGauge, status.reprotected_shard_count,
-       "Shards that the running re-protection has finished."}};
+       "Shards that the running re-protection has finished."},
+      {"same_domain_shards", kGauge, status.same_domain_shard_count,
+       "Shards with both copies in one failure domain."}};
 }
 
 std::vector<Measurement> list_measurements(const NodeStatus& node) {
@@ -136,6 +138,12 @@ std::string format_node_metrics(const std::vector<NodeStatus>& nodes) {
 std::string format_status_json(const StoreStatus& status) {
   Json object = {{"state", get_state_name(status.state)}};
   add_fields(object, list_measurements(status));
+  object["survives_domain_loss"] = status.survives_domain_loss();
+  object["domain_source"] = get_source_name(status.domain_source);
+  for (const DomainStatus& domain : status.domains) {
+    object["domains"].push_back(
+        {{"name", domain.name}, {"ranks", domain.ranks}, {"voters", domain.voter_count}});
+  }
   for (const NodeStatus& node : status.nodes) {
     const NodeDescription& description = node.description;
     Json entry = {{"rank", description.rank.value},
@@ -144,7 +152,8 @@ std::string format_status_json(const StoreStatus& status) {
                   {"address", description.supervisor.to_string()},
                   {"mount", description.mount},
                   {"pid", description.pid},
-                  {"supervisor_pid", description.supervisor_pid}};
+                  {"supervisor_pid", description.supervisor_pid},
+                  {"domain", description.domain_name}};
     add_fields(entry, list_measurements(node));
     object["nodes"].push_back(std::move(entry));
   }

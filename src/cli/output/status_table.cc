@@ -74,6 +74,18 @@ std::string format_protection(const StoreStatus& status) {
                      total_count);
 }
 
+std::string format_domain_survival(const StoreStatus& status) {
+  if (status.survives_domain_loss()) return "the store survives the loss of any one";
+  const std::string prefix = "the store may not survive the loss of one: ";
+  if (status.state != StoreState::kReady) return prefix + "it is not ready";
+  if (const DomainStatus* domain = status.find_quorum_domain()) {
+    return fmt::format("{}{} has {} of {} voters", prefix, absl::Utf8SafeCEscape(domain->name),
+                       domain->voter_count, status.voter_count);
+  }
+  return fmt::format("{}both copies of {} are in one", prefix,
+                     format_count(status.same_domain_shard_count, "shard"));
+}
+
 std::vector<std::string> make_row(const NodeStatus& node) {
   const NodeDescription& description = node.description;
   std::vector<std::string> row = {fmt::to_string(description.rank.value),
@@ -86,7 +98,8 @@ std::vector<std::string> make_row(const NodeStatus& node) {
     row.push_back(node.has_replied() ? cell : "-");
   }
   row.insert(row.end(), {fmt::to_string(description.pid), description.supervisor.to_string(),
-                         absl::Utf8SafeCEscape(description.host_name + ":" + description.mount)});
+                         absl::Utf8SafeCEscape(description.host_name + ":" + description.mount),
+                         absl::Utf8SafeCEscape(description.domain_name)});
   return row;
 }
 
@@ -115,12 +128,14 @@ std::string format_status_overview(const StoreStatus& status) {
       "state:   {} (epoch {}, {})\n"
       "nodes:   {}\n"
       "copies:  {}\n"
-      "space:   {} of {} used ({}%); all copies: {} in memory, {} on disk\n",
+      "space:   {} of {} used ({}%); all copies: {} in memory, {} on disk\n"
+      "domains: {} ({}); {}\n",
       get_state_name(status.state), status.epoch, format_count(status.eviction_count, "eviction"),
       format_node_states(status), format_protection(status), format_size(used_bytes),
       format_size(capacity_bytes), compute_percentage(used_bytes, capacity_bytes),
       format_size(status.sum_over_members(&NodeReport::memory_used_bytes)),
-      format_size(status.sum_over_members(&NodeReport::disk_used_bytes)));
+      format_size(status.sum_over_members(&NodeReport::disk_used_bytes)), status.domains.size(),
+      get_source_name(status.domain_source), format_domain_survival(status));
 }
 
 std::string format_node_table(const StoreStatus& status, bool lists_all_nodes) {
@@ -130,7 +145,7 @@ std::string format_node_table(const StoreStatus& status, bool lists_all_nodes) {
   for (const NodeStatus* node : nodes) rows.push_back(make_row(*node));
   const std::vector<TableColumn> columns = {{"RANK", true},   {"STATE"},      {"USED", true},
                                             {"MEMORY", true}, {"DISK", true}, {"PID", true},
-                                            {"ADDRESS"},      {"MOUNT"}};
+                                            {"ADDRESS"},      {"MOUNT"},      {"DOMAIN"}};
   std::string text = format_table(columns, std::move(rows));
   if (nodes.size() < status.nodes.size()) {
     text += fmt::format("({} of {} nodes: those not ready, then the fullest; --all lists all)\n",

@@ -36,6 +36,17 @@ uint64_t StoreStatus::sum_over_members(uint64_t NodeReport::* field) const {
   return sum;
 }
 
+const DomainStatus* StoreStatus::find_quorum_domain() const {
+  const auto domain = std::ranges::find_if(
+      domains, [this](const DomainStatus& entry) { return 2 * entry.voter_count >= voter_count; });
+  return domain == domains.end() ? nullptr : &*domain;
+}
+
+bool StoreStatus::survives_domain_loss() const {
+  return state == StoreState::kReady && same_domain_shard_count == 0 &&
+         find_quorum_domain() == nullptr;
+}
+
 StoreStatus query_store_status(const StoreAccess& store) {
   std::vector<Address> addresses(store.nodes.size());
   std::ranges::transform(store.nodes, addresses.begin(), &NodeDescription::get_control_address);
@@ -53,7 +64,11 @@ StoreStatus summarize_reports(const NodeTable& nodes,
       .eviction_count = latest.eviction_count,
       .under_replicated_shard_count = latest.syncing_shard_count + latest.unavailable_shard_count,
       .unavailable_shard_count = latest.unavailable_shard_count,
-      .reprotected_shard_count = latest.reprotected_shard_count};
+      .reprotected_shard_count = latest.reprotected_shard_count,
+      .same_domain_shard_count = latest.same_domain_shard_count,
+      .domain_source = nodes.front().domain_source,
+      .domains = list_domains(nodes, latest.voters),
+      .voter_count = latest.voters.size()};
   bool has_sole_survivor = false;
   for (const NodeDescription& node : nodes) {
     const Result<NodeReport>& report = reports[node.rank.value];

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "cli/output/domain_status.h"
 #include "daemon/store_access.h"
 
 namespace mayfly {
@@ -38,7 +39,17 @@ struct StoreStatus {
   uint32_t under_replicated_shard_count = 0;  ///< Includes the unavailable shards.
   uint32_t unavailable_shard_count = 0;
   uint32_t reprotected_shard_count = 0;  ///< By the re-protection that is in progress.
+  uint32_t same_domain_shard_count = 0;  ///< With two copies, both in one failure domain.
   std::vector<NodeStatus> nodes;
+  DomainSource domain_source = DomainSource::kBlocks;
+  std::vector<DomainStatus> domains;
+  size_t voter_count = 0;
+
+  /// Returns a domain whose loss would leave no majority of the voters, or null.
+  const DomainStatus* find_quorum_domain() const;
+
+  /// Returns whether the store would stay writable, with all data, if any one domain died now.
+  bool survives_domain_loss() const;
 
   uint64_t sum_over_members(uint64_t NodeReport::* field) const;
 };

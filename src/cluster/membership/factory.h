@@ -21,12 +21,13 @@ constexpr Duration get_lease_duration(uint32_t node_count) {
   return get_timeout_factor(node_count) * 2s;
 }
 
-/// `host_indexes`, `shard_count` and `lease_duration` must be equal on all nodes.
+/// `domain_ids`, `shard_count` and `lease_duration` must be equal on all nodes.
 struct MembershipOptions {
-  std::vector<uint32_t> host_indexes;  ///< One for each node, at least 2; see `View`.
+  std::vector<uint32_t> domain_ids;  ///< Of each node in the first view, at least 2; see `View`.
   uint32_t shard_count = 0;
   Incarnation incarnation;
   std::string address;  ///< Of this daemon. Peers learn it from a restarted daemon's join.
+  std::optional<uint32_t> own_domain_id;  ///< Likewise. Without it, the rank keeps its domain.
 
   /// An earlier incarnation of this node that has certainly exited. It counts as an exit notice.
   std::optional<Incarnation> exited_predecessor;
@@ -38,7 +39,7 @@ struct MembershipOptions {
   std::function<bool(const std::string&)> has_predecessor_exited;
 
   /// A silent node is evicted slightly more than this long after its last renewal.
-  Duration lease_duration = get_lease_duration(host_indexes.size());
+  Duration lease_duration = get_lease_duration(domain_ids.size());
 
   /// For this long after the start, a node that has never been heard from is not evicted.
   Duration startup_grace = 30s;

@@ -103,6 +103,7 @@ struct RenewalRequest {
   DiskHealth disk_health;
   ProcessorHealth processor_health;
   std::optional<AbstentionToken> abstention;
+  std::optional<uint32_t> domain_id;
 
   bool is_valid() const { return address.size() <= kMaxAddressSize; }
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
 #include "base/units.h"
 
 namespace mayfly {
@@ -11,7 +12,7 @@ BackupSelector::BackupSelector(const View& view, uint32_t backup_count)
   const std::vector<NodeId> members = view.get_members();
   for (const NodeId node : members) {
     candidates_.insert({.copy_count = view.count_copies(node), .node = node});
-    has_several_hosts_ |= view.get_host_index(node) != view.get_host_index(members.front());
+    has_several_domains_ |= !view.get_domains().share_domain(node, members.front());
   }
 }
 
@@ -38,7 +39,8 @@ NodeId BackupSelector::select_node(NodeId primary, std::span<const CopyId> fallb
 std::vector<NodeId> BackupSelector::rank_nodes(NodeId primary,
                                                std::span<const CopyId> fallback_copies) const {
   std::vector<NodeId> nodes;
-  for (const Conflict conflict : {Conflict::kNone, Conflict::kSameHost, Conflict::kFallbackCopy}) {
+  for (const Conflict conflict : {Conflict::kNone, Conflict::kFallbackCopy, Conflict::kSameDomain,
+                                  Conflict::kSameDomainAndFallbackCopy}) {
     for (const Candidate& candidate : candidates_) {
       if (find_conflict(candidate.node, primary, fallback_copies) == conflict) {
         nodes.push_back(candidate.node);
@@ -52,9 +54,12 @@ BackupSelector::Conflict BackupSelector::find_conflict(
     NodeId node, NodeId primary, std::span<const CopyId> fallback_copies) const {
   if (node == primary) return Conflict::kSameNode;
   if (view_.is_retired(node)) return Conflict::kRetired;
-  if (std::ranges::count(fallback_copies, node, &CopyId::node) > 0) return Conflict::kFallbackCopy;
-  const bool is_same_host = view_.get_host_index(node) == view_.get_host_index(primary);
-  return has_several_hosts_ && is_same_host ? Conflict::kSameHost : Conflict::kNone;
+  const bool has_fallback_copy = std::ranges::count(fallback_copies, node, &CopyId::node) > 0;
+  if (has_several_domains_ && view_.get_domains().share_domain(node, primary) &&
+      !is_bug_planted("backup_ignores_domains")) {
+    return has_fallback_copy ? Conflict::kSameDomainAndFallbackCopy : Conflict::kSameDomain;
+  }
+  return has_fallback_copy ? Conflict::kFallbackCopy : Conflict::kNone;
 }
 
 }  // namespace mayfly

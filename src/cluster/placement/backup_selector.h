@@ -8,9 +8,10 @@ namespace mayfly {
 
 /// Chooses the nodes of the new backup copies of one view change.
 ///
-/// In order of priority, a backup goes to a member that is not retired, holds no fallback copy of
-/// the shard, is on another host than the primary, is within its quota, and has the fewest copies.
-/// The quota is twice the even share: without it, an empty node would receive the whole backfill.
+/// In order of priority, a backup goes to a member that is not retired, is in another failure
+/// domain than the primary, holds no fallback copy of the shard, is within its quota, and has the
+/// fewest copies. The quota is twice the even share: without it, an empty node would receive the
+/// whole backfill.
 class BackupSelector {
  public:
   /// `backup_count` is the number of calls to `select_node` that will follow, at least 1.
@@ -33,14 +34,21 @@ class BackupSelector {
     friend auto operator<=>(const Candidate&, const Candidate&) = default;
   };
 
-  enum class Conflict : uint8_t { kNone, kSameHost, kFallbackCopy, kRetired, kSameNode };
+  enum class Conflict : uint8_t {
+    kNone,
+    kFallbackCopy,
+    kSameDomain,
+    kSameDomainAndFallbackCopy,
+    kRetired,
+    kSameNode
+  };
 
   Conflict find_conflict(NodeId node, NodeId primary,
                          std::span<const CopyId> fallback_copies) const;
 
   const View& view_;
   const uint32_t quota_;
-  bool has_several_hosts_ = false;
+  bool has_several_domains_ = false;
   absl::btree_set<Candidate> candidates_;
 };
 

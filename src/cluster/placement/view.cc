@@ -8,17 +8,16 @@
 
 namespace mayfly {
 
-View::View(std::vector<uint32_t> host_indexes, uint32_t shard_count) {
-  nodes_.reserve(host_indexes.size());
-  for (const uint32_t host_index : host_indexes) {
-    nodes_.push_back({.host_index = host_index});
-    if (host_index == kExcludedHostIndex) nodes_.back().lease_id = {};
+View::View(std::vector<uint32_t> domain_ids, uint32_t shard_count)
+    : domains_(domain_ids), nodes_(domain_ids.size()) {
+  for (size_t rank = 0; rank < domain_ids.size(); ++rank) {
+    if (domain_ids[rank] == kExcludedDomainId) nodes_[rank].lease_id = {};
   }
   const std::vector<NodeId> members = get_members();
   member_count_ = storage_member_count_ = members.size();
   MAYFLY_CHECK(member_count_ >= kMinMemberCount);
-  std::erase(host_indexes, kExcludedHostIndex);
-  const InitialPairing pairing(host_indexes);  // Its ranks are indexes into `members`.
+  std::erase(domain_ids, kExcludedDomainId);
+  const InitialPairing pairing(domain_ids);  // Its ranks are indexes into `members`.
   assignments_.reserve(shard_count);
   for (uint32_t index = 0; index < shard_count; ++index) {
     const uint32_t member_index = index % member_count_;
@@ -27,7 +26,9 @@ View::View(std::vector<uint32_t> host_indexes, uint32_t shard_count) {
     assignments_.push_back({{primary, epoch_}, {backup, epoch_}, epoch_});
     ++nodes_[primary.value].copy_count;
     ++nodes_[backup.value].copy_count;
+    update_same_domain_shards({index});
   }
+  update_dominant_domain();
   state_counts_[static_cast<size_t>(ShardState::kProtected)] = shard_count;
 }
 
@@ -39,7 +40,7 @@ Status View::validate_change(const ViewChange& change) const {
     }
   }
   absl::btree_set<NodeId> joined;
-  for (const auto& [node, incarnation, address] : change.joined) {
+  for (const auto& [node, incarnation, address, domain_id] : change.joined) {
     if (node.value >= get_node_count() || !joined.insert(node).second) {
       return make_error(EINVAL, "joined node {} is out of range or repeated", node);
     }
@@ -78,6 +79,7 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
     evict_nodes(change, transition);
     join_nodes(change.joined, transition);
     update_retired_nodes(change);
+    update_dominant_domain();
   } else {
     for (const MigrationStep& step : change.migration_steps) {
       if (can_apply_step(step)) apply_step(step, transition);
@@ -96,7 +98,10 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
                             !is_bug_planted("third_member_withdraws_copies");
   if (!is_withdrawal_deferred_) withdraw_retired_copies(transition);
   assign_backups(transition.needing_backup);
-  for (const ShardId shard : transition.changed) check_invariants(shard);
+  for (const ShardId shard : transition.changed) {
+    update_same_domain_shards(shard);
+    check_invariants(shard);
+  }
   return {transition.changed.begin(), transition.changed.end()};
 }
 
@@ -148,13 +153,14 @@ bool View::can_apply_step(MigrationStep step) const {
   if (target || step.shard.value >= get_shard_count() || !is_storage_member(node)) return false;
   const auto& [primary, backup, primary_since, state] = get_assignment(step.shard);
   if (state != ShardState::kProtected || node == primary.node || node == backup.node) return false;
+  const NodeId remaining_node = is_handover ? backup.node : primary.node;
+  if (domains_.share_domain(node, remaining_node) && !same_domain_shards_.contains(step.shard) &&
+      !is_bug_planted("migration_ignores_domains")) {
+    return false;
+  }
   if (is_handover) return step.target.created == backup.created && is_storage_member(backup.node);
   // While shards are syncing, `Rebalancer` proposes only migrations that make space for them.
   if (count_shards(ShardState::kWaiting) > 0) return false;
-  const uint32_t primary_host = get_host_index(primary.node);
-  if (get_host_index(node) == primary_host && get_host_index(backup.node) != primary_host) {
-    return false;
-  }
   // A backup holds receive credit while it forwards. If a node could be a source and a target at
   // once, two nodes could wait for each other's credit.
   const int32_t outgoing_count = -get_migration_balance(backup.node);
@@ -251,6 +257,21 @@ void View::withdraw_retired_copies(Transition& transition) {
   }
 }
 
+void View::update_dominant_domain() {
+  std::vector<NodeId> nodes = get_members();
+  std::erase_if(nodes, [this](NodeId node) { return is_retired(node); });
+  has_dominant_domain_ = 2 * domains_.count_largest_domain(nodes) > nodes.size();
+}
+
+void View::update_same_domain_shards(ShardId shard) {
+  const auto& [primary, backup, primary_since, state] = get_assignment(shard);
+  if (state == ShardState::kProtected && domains_.share_domain(primary.node, backup.node)) {
+    same_domain_shards_.insert(shard);
+  } else {
+    same_domain_shards_.erase(shard);
+  }
+}
+
 void View::check_invariants(ShardId shard) const {
   const ShardAssignment& assignment = get_assignment(shard);
   const bool is_protected = assignment.state == ShardState::kProtected;
@@ -270,6 +291,7 @@ void View::join_nodes(std::span<const JoinedNode> joined, Transition& transition
     if (join.incarnation != node.incarnation) {
       node.first_epoch = epoch_;
       node.is_retired = false;
+      if (join.domain_id) domains_.set_domain_id(join.node, *join.domain_id);
     }
     node.incarnation = join.incarnation;
     node.lease_id = {epoch_.value};

@@ -12,14 +12,12 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "cluster/placement/failure_domains.h"
 
 namespace mayfly {
 
 inline constexpr uint32_t kMinMemberCount = 2;
 inline constexpr int32_t kMaxMigrationsPerNode = 4;
-
-/// The host index of a rank that bring-up excluded. It is no member until a daemon joins for it.
-inline constexpr uint32_t kExcludedHostIndex = UINT32_MAX;
 
 /// One copy of a shard. A node that is assigned a shard again starts a new, empty copy.
 struct CopyId {
@@ -86,6 +84,7 @@ struct JoinedNode {
   NodeId node;
   Incarnation incarnation;
   std::string address;
+  std::optional<uint32_t> domain_id;  ///< A new incarnation may run in another failure domain.
 };
 
 /// The difference between two consecutive views. The sequence of changes is the membership history.
@@ -117,6 +116,9 @@ struct ViewChange {
 /// too replaces it, so a shard waits for its last in-sync copy. A protected shard's
 /// backup is replaced only by a migration, which keeps two in-sync copies at all times.
 ///
+/// A shard gets both copies in one failure domain only if the first view has a domain with more
+/// than half of the members, if all storage members are in one, or by a `BackupReplacement`.
+///
 /// A *retired* member keeps its lease, and the others are the *storage members*. While there are
 /// two of those, a retired node's copy is withdrawn as soon as its shard has another in-sync copy.
 /// It then remains a fallback copy, like that of an evicted node. The change that adds a third
@@ -124,8 +126,8 @@ struct ViewChange {
 /// and can serve reads only from copies that stay current in either case.
 class View {
  public:
-  /// Builds the view of epoch 1. Nodes with equal `host_indexes[rank]` share a host.
-  View(std::vector<uint32_t> host_indexes, uint32_t shard_count);
+  /// Builds the view of epoch 1. `domain_ids` has the failure domain of each rank.
+  View(std::vector<uint32_t> domain_ids, uint32_t shard_count);
 
   /// Returns EINVAL if `change` names an unknown node or shard, evicts a non-member, joins a member
   /// or an old incarnation, or leaves fewer than `kMinMemberCount` members.
@@ -151,7 +153,14 @@ class View {
   bool is_storage_member(NodeId node) const { return is_member(node) && !is_retired(node); }
   uint32_t get_storage_member_count() const { return storage_member_count_; }
   Incarnation get_incarnation(NodeId node) const { return get_node(node).incarnation; }
-  uint32_t get_host_index(NodeId node) const { return get_node(node).host_index; }
+  const FailureDomains& get_domains() const { return domains_; }
+
+  /// Returns the protected shards whose two copies are in one failure domain.
+  const absl::btree_set<ShardId>& get_same_domain_shards() const { return same_domain_shards_; }
+
+  /// Returns whether a domain has more than half of the storage members. Equal copy counts then
+  /// force some shards to have both copies in it.
+  bool has_dominant_domain() const { return has_dominant_domain_; }
 
   /// Returns the lease id of `node`, or 0 if it is evicted or out of range.
   LeaseId get_lease_id(NodeId node) const {
@@ -211,7 +220,6 @@ class View {
 
  private:
   struct NodeRecord {
-    uint32_t host_index = 0;
     uint32_t copy_count = 0;
     int32_t migration_balance = 0;
     LeaseId lease_id{1};
@@ -243,6 +251,8 @@ class View {
   void update_retired_nodes(const ViewChange& change);
   bool has_withdrawable_copies() const;
   void withdraw_retired_copies(Transition& transition);
+  void update_dominant_domain();
+  void update_same_domain_shards(ShardId shard);
   void check_invariants(ShardId shard) const;
   void join_nodes(std::span<const JoinedNode> joined, Transition& transition);
   void update_shard_after_joins(ShardId shard, Transition& transition);
@@ -258,6 +268,9 @@ class View {
   uint32_t storage_member_count_ = 0;
   uint64_t eviction_count_ = 0;
   bool is_withdrawal_deferred_ = false;
+  bool has_dominant_domain_ = false;
+  FailureDomains domains_;
+  absl::btree_set<ShardId> same_domain_shards_;
   std::vector<NodeRecord> nodes_;
   std::vector<ShardAssignment> assignments_;
   absl::btree_map<ShardId, UnprotectedShard> unprotected_;

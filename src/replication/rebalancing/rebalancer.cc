@@ -77,9 +77,9 @@ Task<> Rebalancer::run_rounds() {
   is_running_ = true;
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
-  const auto has_surplus = [&] { return is_short_of_space() || get_copy_surplus(self) > 0; };
   for (RoundSchedule schedule;;) {
-    co_await sleep_for(has_surplus() && !schedule.is_at_rest() ? kBusyInterval : kIdleInterval);
+    co_await sleep_for(has_backups_to_move() && !schedule.is_at_rest() ? kBusyInterval
+                                                                       : kIdleInterval);
     if (!(view.is_open_to_migrations() || is_blocking_backfill()) ||
         !context_.membership.has_lease()) {
       ledger_.set_space_pending(!is_reprotecting_ && context_.membership.has_lease());
@@ -90,7 +90,7 @@ Task<> Rebalancer::run_rounds() {
     ledger_.set_space_pending(!is_reprotecting_ &&
                               view.get_storage_member_count() > kMinMemberCount &&
                               schedule.expects_success());
-    if (has_surplus() && view.get_migration_balance(self) == 0 &&
+    if (has_backups_to_move() && view.get_migration_balance(self) == 0 &&
         schedule.is_due(context_.executor.get_time())) {
       const bool has_proposed = co_await propose_migrations();
       // Nodes decline while they are busy with other migrations, and writers may be waiting.
@@ -106,6 +106,7 @@ Task<bool> Rebalancer::propose_migrations() {
   const auto copy = hands_over ? &ShardAssignment::primary : &ShardAssignment::backup;
   std::vector<ShardId> shards = list_shards(copy);
   std::erase_if(shards, [&](ShardId shard) { return !is_movable(shard, copy); });
+  std::ranges::partition(shards, std::bind_front(&Rebalancer::needs_other_domain, this));
   shards.resize(std::min<size_t>(shards.size(), kMaxMigrationsPerNode));
   std::vector<NodeId> targets;
   uint64_t leaving_bytes = 0;
@@ -139,10 +140,18 @@ Task<std::optional<NodeId>> Rebalancer::find_target(MigrationStep step, OfferBac
         -get_copy_surplus(node) - static_cast<double>(std::ranges::count(earlier_targets, node));
     return surplus > 0 && deficit > 0 && std::round(surplus + deficit) > 1;
   };
+  const auto separates_domains = [&](NodeId node) {
+    return needs_other_domain(step.shard) &&
+           !view.get_domains().share_domain(node, context_.get_self());
+  };
+  const auto is_useful_target = [&](NodeId node) {
+    return offer.min_free_bytes ||
+           (needs_other_domain(step.shard) ? separates_domains(node) : evens_copy_counts(node));
+  };
   std::vector<NodeId> nodes = view.get_members();
   std::erase_if(nodes, [&](NodeId node) {
     step.target.node = node;
-    return !view.can_apply_step(step) || (!offer.min_free_bytes && !evens_copy_counts(node));
+    return !view.can_apply_step(step) || !is_useful_target(node);
   });
   if (nodes.empty()) co_return std::nullopt;
   shuffle_elements(context_.executor, nodes);
@@ -153,6 +162,7 @@ Task<std::optional<NodeId>> Rebalancer::find_target(MigrationStep step, OfferBac
   nodes.resize(std::min(nodes.size(), kMaxOfferCount));
   for (const NodeId node : nodes) {
     offer.evens_copy_counts = evens_copy_counts(node);
+    offer.separates_domains = separates_domains(node);
     const TimePoint deadline = context_.executor.get_time() + kProposalTimeout;
     if (co_await context_.endpoint.call(node, offer, {deadline})) co_return node;
   }
@@ -176,7 +186,8 @@ Status Rebalancer::accept_offer(const OfferBackup& offer) {
   const uint64_t free_bytes = get_free_bytes() - required.total_bytes;
   const bool stays_half_empty = free_bytes > ledger_.get_application_limit().total_bytes / 2;
   const bool evens_free_space = offer.min_free_bytes && free_bytes > *offer.min_free_bytes;
-  if (!evens_free_space && !(offer.evens_copy_counts && stays_half_empty)) return Error{ENOSPC};
+  const bool evens_copy_counts = offer.evens_copy_counts && stays_half_empty;
+  if (!evens_free_space && !evens_copy_counts && !offer.separates_domains) return Error{ENOSPC};
   accepted_space_ = required;
   acceptance_time_ = now;
   return {};
@@ -205,6 +216,20 @@ bool Rebalancer::is_movable(ShardId shard, CopyId ShardAssignment::* copy) const
   const auto replica = replicas_.find_replica(shard, (assignment.*copy).created);
   return copy == &ShardAssignment::primary || !is_short_of_space() || !replica ||
          !replica->is_unchanged_since_migration() || is_bug_planted("migrated_copy_offered_again");
+}
+
+bool Rebalancer::needs_other_domain(ShardId shard) const {
+  const View& view = context_.get_view();
+  return !view.has_dominant_domain() && view.get_same_domain_shards().contains(shard) &&
+         view.get_assignment(shard).backup.node == context_.get_self();
+}
+
+bool Rebalancer::has_backups_to_move() const {
+  const View& view = context_.get_view();
+  return is_short_of_space() || get_copy_surplus(context_.get_self()) > 0 ||
+         (!view.has_dominant_domain() &&
+          std::ranges::any_of(view.get_same_domain_shards(),
+                              std::bind_front(&Rebalancer::needs_other_domain, this)));
 }
 
 void Rebalancer::record_proposal(ShardId shard) {

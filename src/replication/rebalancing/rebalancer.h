@@ -11,6 +11,9 @@ namespace mayfly {
 /// space once this node is well over half full, because the store is full when its fullest node is.
 /// The two ranges do not overlap, so neither rule undoes the other.
 ///
+/// Before either, a backup leaves the failure domain of its primary, for any node with space. No
+/// migration undoes that.
+///
 /// A node that is short of space also hands over primaries, if its disk has filled early or if
 /// failovers have given it far more than its share of them.
 ///
@@ -43,6 +46,9 @@ class Rebalancer {
   std::vector<ShardId> list_shards(CopyId ShardAssignment::* copy) const;
   /// Returns whether the `copy` of `shard` may be offered now.
   bool is_movable(ShardId shard, CopyId ShardAssignment::* copy) const;
+  /// Returns whether this node has the backup of `shard`, which should leave its primary's domain.
+  bool needs_other_domain(ShardId shard) const;
+  bool has_backups_to_move() const;
   void record_proposal(ShardId shard);
   /// Returns the copies that `node` will hold after the migrations in the view, minus the mean.
   double get_copy_surplus(NodeId node) const;

@@ -266,9 +266,14 @@ Task<> Reprotector::replace_backup(PrimaryShard& shard, ShardReport report, bool
   const CheckRepairSpace request{shard.get_store().estimate_copy_space(), is_optional};
   const std::vector<NodeId> candidates = BackupSelector(view, 1).rank_nodes(
       context_.get_self(), view.get_fallback_copies(report.shard));
+  const auto is_in_own_domain = [&](NodeId node) {
+    return view.get_domains().share_domain(node, context_.get_self());
+  };
   for (const NodeId node : candidates) {
     const BackupReplacement replacement{report, node};
     if (!view.can_apply_replaced(replacement)) continue;
+    // Only the lack of space for a second copy justifies one in the primary's failure domain.
+    if (is_optional && is_in_own_domain(node) && !is_in_own_domain(shard.get_backup().node)) break;
     if (co_await check_space(node, request)) {
       context_.membership.replace_backup(replacement);
       break;

@@ -8,6 +8,7 @@
 #include "base/file_descriptor.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "runtime/rendezvous/domain_assignment.h"
 #include "runtime/tcp/address.h"
 #include "runtime/tcp/secret.h"
 
@@ -30,7 +31,11 @@ struct Registration {
   std::string host_name;
   std::string fingerprint;  ///< The options that must agree, as text for an error message.
   std::string mount_directory;
+  std::string domain_name;  ///< See `NodeLocation`.
+  std::string switch_name;
 };
+
+inline constexpr uint32_t kExcludedHostIndex = UINT32_MAX;
 
 /// All registrations, indexed by rank. An excluded rank has no address.
 struct Roster {
@@ -39,6 +44,7 @@ struct Roster {
   std::vector<uint32_t> host_indexes;
   std::vector<uint32_t> mount_user_counts;    ///< Ranks with the same host and `mount_directory`.
   std::vector<std::string> exclusion_causes;  ///< Empty for the ranks that take part.
+  DomainAssignment domains;
 };
 
 /// The error code for a roster that has lost a rank. The caller must end its daemon, and start

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/placement/view.h"
-
 namespace mayfly {
 
 std::string format_ranks(const std::vector<size_t>& ranks) {
@@ -170,7 +168,13 @@ Roster RendezvousState::make_roster() {
     return mount_user_counts[{rank.registration.host_name, rank.registration.mount_directory}];
   };
   for (const Rank& rank : ranks_) ++get_mount_user_count(rank);
+  std::vector<NodeLocation> locations;
   for (const Rank& rank : ranks_) {
+    const Registration& registration = rank.registration;
+    locations.push_back(rank.exclusion
+                            ? NodeLocation()
+                            : NodeLocation{registration.host_name, registration.domain_name,
+                                           registration.switch_name});
     roster.mount_user_counts.push_back(get_mount_user_count(rank));
     roster.exclusion_causes.push_back(rank.exclusion ? rank.exclusion->message : "");
     roster.addresses.push_back(rank.exclusion ? "" : rank.registration.listen_address);
@@ -179,6 +183,7 @@ Roster RendezvousState::make_roster() {
             ? kExcludedHostIndex
             : host_indexes.emplace(rank.registration.host_name, host_indexes.size()).first->second);
   }
+  roster.domains = assign_failure_domains(locations);
   return roster;
 }
 

@@ -16,9 +16,6 @@ bool is_node_available(const Membership& membership);
 /// Returns the nodes that take part in jobs, in rank order: the members, or the sole survivor.
 std::vector<NodeId> get_participants(const StagingEnvironment& environment);
 
-/// The plan of a job is kept on this many members, those with the lowest ranks.
-inline constexpr size_t kPlanHolderCount = 5;
-
 /// An attempt that runs on this node, bound to the lease id that the node had when it started.
 class Attempt : public ListHook {
  public:

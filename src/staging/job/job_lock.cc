@@ -4,6 +4,7 @@
 
 #include "base/task_group.h"
 #include "staging/archive/archive_files.h"
+#include "staging/job/plan_holders.h"
 
 namespace mayfly::staging {
 namespace {
@@ -89,8 +90,11 @@ Task<Status> JobLocks::release_lock(std::string control_directory) {
 
 Task<> JobLocks::release_on_all_holders(std::string control_directory) {
   // A node that has rejoined may have displaced a holder, which still has its lock.
-  std::vector<NodeId> nodes = get_participants(environment_);
-  nodes.resize(std::min(nodes.size(), 4 * kPlanHolderCount));
+  const Membership& membership = environment_.membership;
+  const std::vector<NodeId> nodes =
+      membership.is_sole_survivor()
+          ? get_participants(environment_)
+          : select_plan_holders(membership.get_view(), 4 * kPlanHolderCount);
   const CallOptions options{.deadline = environment_.executor.get_time() + kReleaseTimeout};
   std::ignore =
       co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
+#include "staging/job/plan_holders.h"
 
 namespace mayfly::staging {
 namespace {
@@ -29,9 +30,8 @@ struct AnnounceResignation {
 }  // namespace
 
 std::vector<NodeId> get_plan_holders(const StagingEnvironment& environment) {
-  std::vector<NodeId> holders = get_participants(environment);
-  holders.resize(std::min(holders.size(), kPlanHolderCount));
-  return holders;
+  if (environment.membership.is_sole_survivor()) return get_participants(environment);
+  return select_plan_holders(environment.membership.get_view());
 }
 
 MountHandover::MountHandover(const StagingEnvironment& environment, JobLocks& locks,

@@ -47,7 +47,7 @@ class MountHandover {
   bool is_resigning_ = false;
 };
 
-/// Returns the participants that hold the plan, in the order of their ranks.
+/// Returns the participants that hold the plan, in the order of `select_plan_holders`.
 std::vector<NodeId> get_plan_holders(const StagingEnvironment& environment);
 
 }  // namespace mayfly::staging

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "staging/job/discarded_paths.h"
+#include "staging/job/plan_holders.h"
 #include "staging/job/plan_runner.h"
 
 namespace mayfly::staging {
@@ -85,8 +86,7 @@ void PlanGuard::merge_state(PlanState state) {
 
 /// Merges states with the holders in both directions. Returns how many other nodes answered.
 Task<size_t> PlanGuard::exchange_state() {
-  std::vector<NodeId> holders = environment_.membership.get_view().get_members();
-  holders.resize(std::min(holders.size(), kPlanHolderCount));
+  std::vector<NodeId> holders = select_plan_holders(environment_.membership.get_view());
   std::erase(holders, environment_.endpoint.get_self());
   const CallOptions options{.deadline = environment_.executor.get_time() + kCallTimeout};
   size_t reply_count = 0;
@@ -134,9 +134,9 @@ Task<> PlanGuard::monitor_owner() {
   is_monitoring_ = false;
 }
 
-bool PlanGuard::is_first_participant() const {
+bool PlanGuard::is_first_holder() const {
   return is_node_available(environment_.membership) &&
-         get_participants(environment_).front() == environment_.endpoint.get_self();
+         get_plan_holders(environment_).front() == environment_.endpoint.get_self();
 }
 
 bool PlanGuard::is_plan_runner() {
@@ -152,11 +152,11 @@ Task<> PlanGuard::inspect_silent_owner() {
   if (!detector_.is_owner_suspected()) co_return;
   shorten_end_time();
   if (has_begun_final_stage_out()) co_return;
-  // A node that becomes the first participant has not observed the I/O so far.
-  if (!is_first_participant() || co_await client_io_probe_.detect_client_io()) {
+  // A node that becomes the first holder has not observed the I/O so far.
+  if (!is_first_holder() || co_await client_io_probe_.detect_client_io()) {
     detector_.record_client_io();
   }
-  if (!state_.plan || has_begun_final_stage_out() || !is_first_participant()) co_return;
+  if (!state_.plan || has_begun_final_stage_out() || !is_first_holder()) co_return;
   const EndingPolicy& policy = state_.ending_policy;
   if (detector_.get_silent_tick_count() % kSchedulerQueryTickCount ==
       OwnerFailureDetector::kSuspicionTickCount) {

@@ -27,9 +27,9 @@ struct PlanState {
   EndingCause ending_cause = EndingCause::kOwnerTimeout;  ///< Valid after the takeover.
 };
 
-/// Keeps the stage-out plan on the lowest-ranked members, and runs it on the lowest once that one's
-/// `OwnerFailureDetector` has found a cause. The plan is not kept in the store's files, because it
-/// must also work while the store is read-only or full.
+/// Keeps the stage-out plan on the nodes of `select_plan_holders`, and runs it on the first once
+/// that one's `OwnerFailureDetector` has found a cause. The plan is not kept in the store's files,
+/// because it must also work while the store is read-only or full.
 class PlanGuard {
  public:
   PlanGuard(const StagingEnvironment& environment, Worker& worker, Coordinator& coordinator);
@@ -60,7 +60,7 @@ class PlanGuard {
   Task<> monitor_owner();
   Task<> inspect_silent_owner();
   void shorten_end_time();
-  bool is_first_participant() const;
+  bool is_first_holder() const;
   bool is_plan_runner();
   Task<> run_plan_once();
   std::optional<TimePoint> get_signal_time() const;

@@ -41,6 +41,19 @@ TEST_F(StatusTableTest, ShowsTheProgressOfReprotection) {
               HasSubstr("[#####...............] 25%, 32 of 128 shards"));
 }
 
+TEST_F(StatusTableTest, NamesWhyTheLossOfADomainWouldNotBeSurvived) {
+  const auto format_overview = [this] { return format_status_overview(get_status()); };
+  for (NodeDescription& node : nodes) node.domain_name = node.host_name;
+  reports[0]->voters = {{0}, {1}, {2}};
+  EXPECT_THAT(format_overview(), HasSubstr("3 (blocks); the store survives the loss of any one"));
+  reports[0]->same_domain_shard_count = 2;
+  EXPECT_THAT(format_overview(), HasSubstr("both copies of 2 shards are in one"));
+  nodes[2].domain_name = "node1";
+  EXPECT_THAT(format_overview(), HasSubstr("node1 has 2 of 3 voters"));
+  reports[1] = Error{ETIMEDOUT};
+  EXPECT_THAT(format_overview(), HasSubstr("it is not ready"));
+}
+
 TEST_F(StatusTableTest, EscapesControlCharacters) {
   nodes[0].mount = "/a\nb\x1b";
   EXPECT_THAT(format_node_table(get_status(), false), HasSubstr(R"(node0:/a\nb\033)"));

@@ -28,9 +28,8 @@ struct StandaloneLog {
   NodeId node;
   Incarnation incarnation;
   Endpoint endpoint{executor, transport, node};
-  ViewLog log{executor,
-              endpoint,
-              {.host_indexes = {0, 1, 2}, .shard_count = 3, .incarnation = incarnation}};
+  ViewLog log{
+      executor, endpoint, {.domain_ids = {0, 1, 2}, .shard_count = 3, .incarnation = incarnation}};
 };
 
 TEST(AcceptorTest, ConfirmationSupersedesOnlyTheChangeOfALowerBallot) {
@@ -53,7 +52,7 @@ TEST(LeaseTableTest, WaitsForAHolderWhoseClockIsThreePercentSlower) {
   EXPECT_TRUE(leases.is_expired({0}));
 }
 
-TEST(VotersTest, AreSpreadOverHostsAndStayUntilEvicted) {
+TEST(VotersTest, AreSpreadOverDomainsAndStayUntilEvicted) {
   View view({0, 0, 0, 1, 1, 1, 2, 2, 2}, 9);
   std::vector<NodeId> voters;
   update_voters(view, voters);
@@ -63,15 +62,26 @@ TEST(VotersTest, AreSpreadOverHostsAndStayUntilEvicted) {
   EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{7}));
 }
 
-TEST(VotersTest, AnyTwoOfThreeHostsHaveAMajority) {
-  for (const std::vector<uint32_t>& hosts : {std::vector{0U, 0U, 1U, 2U}, {0, 0, 1, 2, 0}}) {
-    const View view(hosts, 9);
+TEST(VotersTest, AnyTwoOfThreeDomainsHaveAMajority) {
+  for (const std::vector<uint32_t>& domain_ids : {std::vector{0U, 0U, 1U, 2U}, {0, 0, 1, 2, 0}}) {
+    const View view(domain_ids, 9);
     std::vector<NodeId> voters;
     for (int round = 0; round < 2; ++round) {
       update_voters(view, voters);
       EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{2}, NodeId{3}));
     }
   }
+}
+
+TEST(VotersTest, DomainThatRejoinsEndsTheMajorityOfAnother) {
+  View view({0, 0, 0, 1, 1, 1, 2}, 9);
+  std::vector<NodeId> voters;
+  view.apply_change({.evicted = {{6}}});
+  update_voters(view, voters);
+  EXPECT_EQ(view.get_domains().count_largest_domain(voters), 3);
+  view.apply_change({.joined = {{.node = {6}}}});
+  update_voters(view, voters);
+  EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{6}));
 }
 
 TEST(ViewLogTest, SetsTheAddressOfARestartedNodeAndIgnoresAnInvalidChange) {

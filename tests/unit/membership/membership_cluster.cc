@@ -78,7 +78,7 @@ void MembershipCluster::start_node(NodeId node, bool knows_predecessor_exit) {
   state.process = std::make_unique<Process>(*this, node, TransportRole::kDaemon);
   state.process->membership = create_membership(
       get_executor(node), get_endpoint(node),
-      {.host_indexes = std::vector<uint32_t>(nodes_.size()),
+      {.domain_ids = std::vector<uint32_t>(nodes_.size()),
        .shard_count = 4 * options_.node_count,
        .incarnation = {state.start_count++},
        .address = "address",

@@ -19,10 +19,10 @@ using testing::Ge;
 using testing::Le;
 using testing::Pair;
 
-View make_view(uint32_t node_count, uint32_t nodes_per_host) {
-  std::vector<uint32_t> host_indexes(node_count);
-  for (uint32_t rank = 0; rank < node_count; ++rank) host_indexes[rank] = rank / nodes_per_host;
-  return {host_indexes, kShardsPerNode * node_count};
+View make_view(uint32_t node_count, uint32_t nodes_per_domain) {
+  std::vector<uint32_t> domain_ids(node_count);
+  for (uint32_t rank = 0; rank < node_count; ++rank) domain_ids[rank] = rank / nodes_per_domain;
+  return {domain_ids, kShardsPerNode * node_count};
 }
 
 std::set<NodeId> find_peers(const View& view, NodeId node) {
@@ -47,30 +47,31 @@ std::map<NodeId, int> evict_and_protect(View& view, NodeId node) {
   return new_copy_counts;
 }
 
-RC_GTEST_PROP(BalanceTest, FirstViewHasEqualCountsAndTheFewestSameHostPairs, ()) {
+RC_GTEST_PROP(BalanceTest, FirstViewHasEqualCountsAndTheFewestSameDomainPairs, ()) {
   const int node_count = *rc::gen::inRange(2, 40);
   const int round_count = *rc::gen::inRange(1, 70);
-  const auto host_indexes = *rc::gen::container<std::vector<uint32_t>>(
+  const auto domain_ids = *rc::gen::container<std::vector<uint32_t>>(
       node_count, rc::gen::inRange(0U, *rc::gen::element(1U, 2U, 3U, 50U)));
-  const View view(host_indexes, node_count * round_count);
+  const View view(domain_ids, node_count * round_count);
   std::vector<int> primary_counts(node_count);
   std::vector<int> backup_counts(node_count);
-  int same_host_count = 0;
+  int same_domain_count = 0;
   for (uint32_t index = 0; index < view.get_shard_count(); ++index) {
     const NodeId primary = view.get_assignment({index}).primary.node;
     const NodeId backup = view.get_assignment({index}).backup.node;
     RC_ASSERT(primary != backup);
     ++primary_counts[primary.value];
     ++backup_counts[backup.value];
-    if (view.get_host_index(primary) == view.get_host_index(backup)) ++same_host_count;
+    if (view.get_domains().get_domain_id(primary) == view.get_domains().get_domain_id(backup))
+      ++same_domain_count;
   }
   RC_ASSERT(primary_counts == std::vector(node_count, round_count));
   RC_ASSERT(backup_counts == primary_counts);
   int64_t forced_count = 0;
-  for (const uint32_t host : host_indexes) {
-    forced_count = std::max(forced_count, 2 * std::ranges::count(host_indexes, host) - node_count);
+  for (const uint32_t domain : domain_ids) {
+    forced_count = std::max(forced_count, 2 * std::ranges::count(domain_ids, domain) - node_count);
   }
-  RC_ASSERT(same_host_count == forced_count * round_count);
+  RC_ASSERT(same_domain_count == forced_count * round_count);
 }
 
 TEST(BalanceTest, FirstViewPairsANodeWithAsManyPeersAsPossible) {
@@ -97,12 +98,12 @@ TEST(BalanceTest, SuccessiveEvictionsKeepTheCopyCountsEven) {
   }
 }
 
-TEST(BalanceTest, NewCopiesGoToAnotherHost) {
+TEST(BalanceTest, NewCopiesGoToAnotherDomain) {
   View view = make_view(12, 4);
   evict_and_protect(view, {5});
   for (const NodeId node : view.get_members()) {
     for (const NodeId peer : find_peers(view, node)) {
-      EXPECT_NE(view.get_host_index(node), view.get_host_index(peer));
+      EXPECT_NE(view.get_domains().get_domain_id(node), view.get_domains().get_domain_id(peer));
     }
   }
 }

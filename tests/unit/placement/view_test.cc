@@ -39,7 +39,7 @@ class ViewTest : public testing::Test {
 };
 
 TEST(ExcludedRanksTest, HoldNoCopyAndCanJoinLater) {
-  View view({0, kExcludedHostIndex, kExcludedHostIndex, 1, 2}, 30);
+  View view({0, kExcludedDomainId, kExcludedDomainId, 1, 2}, 30);
   EXPECT_EQ(view.get_members(), (std::vector<NodeId>{{0}, {3}, {4}}));
   EXPECT_EQ(view.count_shards(ShardState::kProtected), 30);
   for (const NodeId member : view.get_members()) EXPECT_EQ(view.count_copies(member), 20);

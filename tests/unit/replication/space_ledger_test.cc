@@ -25,7 +25,7 @@ struct LedgerNode {
   std::unique_ptr<Transport> transport = network.create_transport(id, executor);
   Endpoint endpoint{executor, *transport, id};
   std::unique_ptr<Membership> membership = create_membership(
-      executor, endpoint, {.host_indexes = {0, 1, 2, 3}, .shard_count = kLayout.shard_count});
+      executor, endpoint, {.domain_ids = {0, 1, 2, 3}, .shard_count = kLayout.shard_count});
   std::unique_ptr<Store> store = create_store(executor, nullptr, {kStoreBytes});
   NodeContext context{executor, endpoint, *membership, *store, kLayout};
   SpaceLedger ledger{context};

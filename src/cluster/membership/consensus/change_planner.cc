@@ -75,7 +75,7 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
   term_->suspects.plan_change(change);
   for (const auto& [node, request] : requests) {
     if (can_join(node, request)) {
-      change.joined.push_back({node, request.incarnation, request.address});
+      change.joined.push_back({node, request.incarnation, request.address, request.domain_id});
     }
     std::ranges::copy_if(request.synced, std::back_inserter(change.synced),
                          [&](ShardReport report) { return view.can_apply_synced(report); });
@@ -98,7 +98,8 @@ ViewChange ChangePlanner::plan_replacement(NodeId node, const RenewalRequest& re
   const View& view = context_.view;
   const bool is_member = view.is_member(node) && request.incarnation == view.get_incarnation(node);
   if (is_member || !has_caught_up(node, request)) return {};
-  ViewChange change{view.get_members(), {{node, request.incarnation, request.address}}};
+  ViewChange change{view.get_members(),
+                    {{node, request.incarnation, request.address, request.domain_id}}};
   std::erase_if(change.evicted,
                 [&](NodeId member) { return !context_.processes.has_exited(member); });
   change.exited = change.evicted;

@@ -22,24 +22,39 @@ constexpr Duration kLongAbsence = 5s;
 
 void update_voters(const View& view, std::vector<NodeId>& voters) {
   std::erase_if(voters, [&](NodeId voter) { return !view.is_member(voter); });
-  const auto count_host_voters = [&](NodeId node) {
-    return std::ranges::count_if(voters, [&](NodeId voter) {
-      return view.get_host_index(voter) == view.get_host_index(node);
-    });
+  const auto get_domain_id = [&](NodeId node) {
+    return is_bug_planted("voters_ignore_domains") ? 0 : view.get_domains().get_domain_id(node);
+  };
+  const auto count_domain_voters = [&](NodeId node) {
+    return std::ranges::count(voters, get_domain_id(node), get_domain_id);
   };
   const auto get_sort_key = [&](NodeId node) {
-    return std::tuple(std::ranges::count(voters, node), count_host_voters(node),
+    return std::tuple(std::ranges::count(voters, node), count_domain_voters(node),
                       view.get_lease_id(node));
   };
+  const auto select_candidate = [&] {
+    return std::ranges::min(view.get_members(), {}, get_sort_key);
+  };
+  const auto has_half_of_voters = [&](NodeId node) {
+    return 2 * count_domain_voters(node) >= std::ssize(voters);
+  };
   while (voters.size() < std::min<size_t>(kMaxVoterCount, view.get_member_count())) {
-    voters.push_back(std::ranges::min(view.get_members(), {}, get_sort_key));
+    voters.push_back(select_candidate());
   }
-  absl::btree_set<uint32_t> hosts;
-  for (const NodeId voter : voters) hosts.insert(view.get_host_index(voter));
-  for (auto index = std::ssize(voters) - 1; index >= 0 && hosts.size() >= 3; --index) {
-    if (2 * count_host_voters(voters[index]) >= std::ssize(voters)) {
+  // A domain that has rejoined takes its voters back. The last ones yield, since the first leads.
+  for (auto index = std::ssize(voters) - 1; index >= 0; --index) {
+    if (!has_half_of_voters(voters[index])) continue;
+    const NodeId candidate = select_candidate();
+    if (std::ranges::count(voters, candidate) == 0 &&
+        count_domain_voters(candidate) + 1 < count_domain_voters(voters[index])) {
       voters.erase(voters.begin() + index);
+      voters.push_back(candidate);
     }
+  }
+  absl::btree_set<uint32_t> domain_ids;
+  for (const NodeId voter : voters) domain_ids.insert(get_domain_id(voter));
+  for (auto index = std::ssize(voters) - 1; index >= 0 && domain_ids.size() >= 3; --index) {
+    if (has_half_of_voters(voters[index])) voters.erase(voters.begin() + index);
   }
 }
 
@@ -47,7 +62,7 @@ ViewLog::ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions
     : executor_(executor),
       endpoint_(endpoint),
       incarnation_(options.incarnation),
-      view_(options.host_indexes, options.shard_count),
+      view_(options.domain_ids, options.shard_count),
       addresses_(options.first_addresses) {
   addresses_.resize(view_.get_node_count());
   update_voters(view_, voters_);
@@ -150,7 +165,7 @@ void ViewLog::update_connections(const ViewChange& change) {
     endpoint_.disconnect_peer(node);
     eviction_times_[node.value] = now;
   }
-  for (const auto& [node, incarnation, address] : change.joined) {
+  for (const auto& [node, incarnation, address, domain_id] : change.joined) {
     const bool has_restarted = incarnation != view_.get_incarnation(node);
     addresses_[node.value] = address;
     if (node == endpoint_.get_self()) {

@@ -10,9 +10,10 @@ namespace mayfly {
 
 inline constexpr size_t kMaxVoterCount = 5;
 
-/// Turns the voters of the previous view (none for the first) into those of `view`. A voter stays
-/// until it is evicted. Replacements come from the hosts with the fewest voters, oldest lease
-/// first. Of three or more hosts, none keeps half of the voters.
+/// Turns the voters of the previous view (none for the first) into those of `view`. Of three or
+/// more failure domains with members, none has half of the voters. A voter stays until it is
+/// evicted or that rule removes it. Replacements come from the domains with the fewest voters,
+/// oldest lease first.
 void update_voters(const View& view, std::vector<NodeId>& voters);
 
 /// The decided view changes that this node knows, and the view and the voters that result.

@@ -140,7 +140,8 @@ void LeaseHolder::send_requests() {
                                .migration_steps = migration_steps_,
                                .disk_health = disk_health_,
                                .processor_health = processor_.get_health(),
-                               .abstention = abstention_};
+                               .abstention = abstention_,
+                               .domain_id = context_.options.own_domain_id};
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;
   const NodeId alternative = select_alternative_target();
