@@ -3,12 +3,10 @@
 State: open
 
 - **Found by:** reasoning about the design.
-- **Symptom:** every run. By reasoning, a new descriptor can also inherit the `F_OFD_SETLK` locks of one that
-  was just closed.
-- **Cause:** `flock64_to_posix_lock` reads the inode's size without a request. A lock's owner is the address of
-  the open file, which the kernel can reuse before its RELEASE arrives.
+- **Symptom:** every run.
+- **Cause:** `flock64_to_posix_lock` reads the inode's size without a request.
 - **Fix:** partial. The preload library revalidates the size first, and [a `close` updates
-  it](mount-sendfile-and-mappings-are-stale.md). Open for writes before that, and for the lock's owner.
+  it](mount-sendfile-and-mappings-are-stale.md). Open for writes before that.
 - **Test:** `tests/cluster/semantics/test_close_visibility.py::test_lock_from_the_end_uses_the_current_size`;
   `tests/cluster/semantics/test_fuse_limits.py::test_lock_from_the_end_follows_an_unclosed_write` is an expected failure.
 - **Cost:** none.

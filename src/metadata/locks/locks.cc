@@ -124,15 +124,15 @@ Task<Result<std::optional<SetLock::Conflict>>> wait_for_conflicts(MetadataOperat
   }
 }
 
-/// Returns the ranges of the request's owner, and makes `mutation` erase their record.
-std::vector<LockRange> take_ranges(MetadataOperation operation, const SetLock& request,
-                                   Mutation& mutation) {
+/// Returns the locks of the request's owner, and makes `mutation` erase their record.
+OwnerLocks take_owner_locks(MetadataOperation operation, const SetLock& request,
+                            Mutation& mutation) {
   const LeasedNode sender = operation.get_sender();
   for (const bool has_exclusive : {false, true}) {
     const auto key = make_owner_key(request.file, sender.node, request.lock.owner, has_exclusive);
     if (std::optional<OwnerLocks> locks = load_record(operation.shard.get_store(), key)) {
       erase_record(mutation, key);
-      if (!operation.shard.get_evictions().is_dead(locks->holder)) return std::move(locks->ranges);
+      if (!operation.shard.get_evictions().is_dead(locks->holder)) return *std::move(locks);
     }
   }
   return {};
@@ -171,8 +171,11 @@ Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const Se
     CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::exchange(mutation, {})));
   }
 
-  OwnerLocks locks{operation.get_sender(), request.lock.owner, request.lock.process_id,
-                   take_ranges(operation, request, mutation)};
+  OwnerLocks locks = take_owner_locks(operation, request, mutation);
+  locks.holder = operation.get_sender();
+  locks.owner = request.lock.owner;
+  // Linux sends no process id with an unlock.
+  if (request.lock.range.type != LockType::kUnlocked) locks.process_id = request.lock.process_id;
   const bool takes_effect = !reply.conflict && request.mode != LockMode::kTest;
   if (takes_effect) locks.ranges = overlay_lock_range(locks.ranges, request.lock.range);
   reply.owner_has_locks = !locks.ranges.empty();

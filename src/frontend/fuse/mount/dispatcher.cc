@@ -270,11 +270,7 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
   };
   callbacks.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
                       fuse_file_info* info) {
-    // Only a read into a process's own buffer names a lock owner.
-    if (info->lock_owner != 0)
-      return post_request(request, &DirectReads::read_file, FuseChannel::get_request_id(), *info,
-                          offset, size);
-    post_request(request, &FileOperations::read_pages, *info, ::fuse_req_ctx(request)->pid, offset,
+    post_request(request, &ReadGuard::read_file, FuseChannel::get_request_id(), *info, offset,
                  size);
   };
   callbacks.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
@@ -290,13 +286,13 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
                  mode, offset, length);
   };
   callbacks.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    post_request(request, &WriteGuard::flush_file, *info, ::fuse_req_ctx(request)->pid);
+    post_request(request, &ReadGuard::flush_file, *info, ::fuse_req_ctx(request)->pid);
   };
   callbacks.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
     post_request(request, &WriteGuard::sync_file, *info);
   };
   callbacks.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    post_request(request, &WriteGuard::release_file, *info);
+    post_request(request, &ReadGuard::release_file, *info);
   };
 }
 

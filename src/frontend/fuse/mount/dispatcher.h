@@ -4,11 +4,10 @@
 
 #include "frontend/fuse/mount/channel.h"
 #include "frontend/fuse/mount/notifier.h"
-#include "frontend/fuse/operations/direct_reads.h"
 #include "frontend/fuse/operations/directory_nodes.h"
 #include "frontend/fuse/operations/file_operations.h"
 #include "frontend/fuse/operations/namespace_operations.h"
-#include "frontend/fuse/operations/write_guard.h"
+#include "frontend/fuse/operations/read_guard.h"
 
 namespace mayfly {
 
@@ -20,7 +19,7 @@ struct Dispatcher {
   ClientMemory& client_memory;
   const Notifier& notifier;
   std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&,
-             DirectReads&, WriteGuard&>
+             ReadGuard&, WriteGuard&>
       components;
 };
 

@@ -43,6 +43,7 @@ struct ReadReply {
   ReadResult data;
   std::shared_ptr<void> transfer;  ///< See `MappedPages::PageData`.
   bool is_sent = false;            ///< By `Notifier::send_blocking_reply`.
+  int sent_error_code = 0;
 };
 
 struct ListingReply {

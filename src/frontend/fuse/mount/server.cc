@@ -101,7 +101,7 @@ class SessionServer final : public FuseServer {
             nodes_,
             client_memory,
             notifier_,
-            {file_system, page_cache_, resolver_, names_, files_, direct_reads_, write_guard_}} {}
+            {file_system, page_cache_, resolver_, names_, files_, read_guard_, write_guard_}} {}
 
   Status start_session(FileDescriptor device, const std::filesystem::path& directory) {
     RETURN_IF_ERROR(notifier_.start_threads());
@@ -182,6 +182,7 @@ class SessionServer final : public FuseServer {
   ReopenedFiles reopened_files_;
   DirectReads direct_reads_;
   WriteGuard write_guard_;
+  ReadGuard read_guard_{files_, direct_reads_, write_guard_};
   DirectoryNodes nodes_;
   Dispatcher dispatcher_;
 };

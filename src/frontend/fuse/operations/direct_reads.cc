@@ -34,7 +34,7 @@ Task<Result<ReadReply>> DirectReads::read_file(Caller caller, uint64_t request_i
   const int code = data ? 0 : data.get_error().to_errno();
   data = ReadResult();  // That holder may also need the credit.
   co_await notifier_.send_blocking_reply(request_id, code, std::move(bytes));
-  co_return ReadReply{.is_sent = true};
+  co_return ReadReply{.is_sent = true, .sent_error_code = code};
 }
 
 Task<Result<ReadResult>> DirectReads::read_bytes(Caller caller, fuse_file_info info,

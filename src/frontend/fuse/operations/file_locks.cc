@@ -94,11 +94,52 @@ Task<> FileLocks::discard_fenced_stores(KernelFile file) {
 Task<> FileLocks::remove_handle(KernelFile file) {
   page_cache_.get_mapped_pages().record_shared_flock(file, /*is_held=*/false);
   if (!page_cache_.is_file_open(file.id)) ever_locked_files_.erase(file.id);
+  if (!owners_.empty()) co_await release_inherited_locks(file);
   const auto locked = files_.find(file.id);
   if (locked == files_.end()) co_return;
   absl::erase_if(locked->second.presence_locks,
                  [&](const auto& row) { return row.second.handle == file.handle; });
   co_await release_unused_reservation(file.id);
+}
+
+Task<> FileLocks::release_inherited_locks(KernelFile file) {
+  for (auto entry = owners_.lower_bound({file.id, 0});
+       entry != owners_.end() && entry->first.first == file.id;) {
+    const uint64_t owner_id = entry->first.second;
+    Owner& owner = entry->second;
+    ++owner.running_release_count;
+    for (const LockRange& range : owner.ranges.remove_handle(file.handle)) {
+      const std::optional<FileHandle> handle = owner.ranges.find_handle();
+      // A failed unlock goes on in the background, or its handle has closed and ended all locks.
+      if (handle)
+        std::ignore =
+            co_await file_system_.set_lock(*handle, {{LockKind::kPosix, owner_id}, range}, {});
+    }
+    --owner.running_release_count;
+    ++entry;
+    erase_unused_owner(file.id, owner_id);
+  }
+  release_finished_.notify_all();
+}
+
+Task<Status> FileLocks::send_lock(KernelFile file, FileLock lock, std::stop_token wait) {
+  const std::pair key(file.id, lock.owner.id);
+  const bool is_unlock = lock.range.type == LockType::kUnlocked;
+  if (lock.owner.kind != LockKind::kPosix || (is_unlock && !owners_.contains(key))) {
+    co_return co_await file_system_.set_lock(file.handle, lock, std::move(wait));
+  }
+  while (!is_unlock && owners_[key].running_release_count > 0) co_await release_finished_.wait();
+  owners_[key].ranges.begin_request(file.handle, lock.range);
+  const Status status = co_await file_system_.set_lock(file.handle, lock, std::move(wait));
+  owners_[key].ranges.end_request(file.handle, lock.range, status.is_ok());
+  erase_unused_owner(file.id, lock.owner.id);
+  co_return status;
+}
+
+void FileLocks::erase_unused_owner(FileId file, uint64_t owner_id) {
+  const Owner& owner = owners_.at({file, owner_id});
+  if (owner.running_release_count == 0 && !owner.ranges.find_handle())
+    owners_.erase({file, owner_id});
 }
 
 FileLocks::PresenceLock* FileLocks::find_presence_lock(FileId file, LockOwner owner) {
@@ -121,7 +162,7 @@ Task<Status> FileLocks::apply_lock(KernelFile file, FileLock lock, std::stop_tok
   if (lock.owner.kind == LockKind::kPosix && lock.range.end - lock.range.begin == 1) {
     files_[file.id].presence_locks.try_emplace(lock.owner.id, PresenceLock{lock.range.begin});
   }
-  const Status status = co_await file_system_.set_lock(file.handle, lock, std::move(wait));
+  const Status status = co_await send_lock(file, lock, std::move(wait));
   if (status && file.is_read_write && lock.owner.kind == LockKind::kFlock)
     page_cache_.get_mapped_pages().record_shared_flock(file, lock.is_flock(LockType::kShared));
   PresenceLock* presence = find_presence_lock(file.id, lock.owner);

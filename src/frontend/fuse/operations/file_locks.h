@@ -1,8 +1,12 @@
 #pragma once
 
+#include <map>
+
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/condition.h"
+#include "frontend/fuse/operations/owner_ranges.h"
 #include "frontend/fuse/page_cache/page_cache.h"
 
 namespace mayfly {
@@ -50,6 +54,16 @@ class FileLocks {
     std::optional<FileHandle> reservation;                       ///< The handle that holds it.
   };
 
+  struct Owner {
+    OwnerRanges ranges;
+    /// Of `release_inherited_locks`. Its unlocks must not end a lock that is requested meanwhile.
+    size_t running_release_count = 0;
+  };
+
+  /// Calls `FileSystem::set_lock`, and keeps `owners_` current.
+  Task<Status> send_lock(KernelFile file, FileLock lock, std::stop_token wait);
+  Task<> release_inherited_locks(KernelFile file);
+  void erase_unused_owner(FileId file, uint64_t owner_id);
   PresenceLock* find_presence_lock(FileId file, LockOwner owner);
   bool keeps_presence_lock(FileId file, const FileLock& lock);
   Task<Status> apply_lock(KernelFile file, FileLock lock, std::stop_token wait);
@@ -63,7 +77,9 @@ class FileLocks {
   FileSystem& file_system_;
   PageCache& page_cache_;
   absl::flat_hash_map<FileId, LockedFile> files_;
-  absl::flat_hash_set<FileId> ever_locked_files_;  ///< Until their last close.
+  absl::flat_hash_set<FileId> ever_locked_files_;        ///< Until their last close.
+  std::map<std::pair<FileId, uint64_t>, Owner> owners_;  ///< Of `fcntl` locks.
+  Condition release_finished_;
   CreditPool reservation_mutex_{1};
 };
 
