@@ -13,7 +13,12 @@ constexpr uint64_t kClosingProcess = 8;
 
 class FileLocksTest : public SimulatedStoreTest {
  protected:
-  KernelFile open_file() { return {file, local.run_task(local_files.open_file(file, {}))->handle}; }
+  KernelFile open_file() {
+    const OpenedFile opened = *local.run_task(local_files.open_file(file, {}));
+    const KernelFile kernel_file{file, opened.handle};
+    EXPECT_TRUE(local.run_task(page_cache.add_file(kernel_file, opened.attributes, false)));
+    return kernel_file;
+  }
 
   void set_lock(KernelFile opened, LockRange range, uint32_t process_id = 0) {
     EXPECT_TRUE(local.run_task(locks.set_lock(opened, {kOwner, range, process_id}, {})));
@@ -24,6 +29,7 @@ class FileLocksTest : public SimulatedStoreTest {
   }
 
   void release_file(KernelFile opened) {
+    local.run_task(page_cache.remove_file(opened));
     EXPECT_TRUE(local.run_task(local_files.close_file(opened.handle)));
     local.run_task(locks.remove_handle(opened));
   }
