@@ -1,7 +1,7 @@
 #include "staging/checkpoint/input_comparison.h"
 
-#include "staging/archive/lazy_archive_file.h"
 #include "staging/precopy/continued_results.h"
+#include "staging/transfer/archive_checksum.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly::staging {
@@ -140,43 +140,11 @@ class InputComparison {
   /// Returns nothing for a special file, and for one that this user may not read.
   Task<Result<std::optional<uint64_t>>> find_checksum(const ComparedFile& file) {
     if (file.attributes.type == EntryType::kOther) co_return std::nullopt;
-    const ChecksumCache::Key key = ChecksumCache::make_key(file.path, file.attributes);
-    if (const auto cached = context_.checksums.find_checksum(key)) co_return cached;
-    const Result<uint64_t> checksum = co_await read_file_checksum(file);
+    const Result<uint64_t> checksum =
+        co_await get_archive_checksum(context_, attempt_, file.path, file.attributes);
     if (checksum.get_code() == EACCES) co_return std::nullopt;
     CO_RETURN_IF_ERROR(checksum);
-    context_.checksums.add_checksum(key, *checksum);
     co_return *checksum;
-  }
-
-  Task<Result<uint64_t>> read_file_checksum(const ComparedFile& file) {
-    if (file.attributes.type == EntryType::kSymlink) {
-      co_return co_await attempt_.call_archive(
-          [&](Archive& archive) { return read_checksum(archive, file.path, file.attributes); });
-    }
-    co_return co_await use_archive_file(
-        attempt_, file.path, OpenMode::kRead,
-        [&](LazyArchiveFile& opened) { return read_pieces(opened, file.attributes.size); });
-  }
-
-  /// Each piece is a call of its own and counts as progress, so a huge file is no hung archive.
-  Task<Result<uint64_t>> read_pieces(LazyArchiveFile& file, uint64_t size) {
-    const BudgetedBuffer memory = co_await context_.acquire_buffer(attempt_, size);
-    FileChecksum checksum{size};
-    std::optional<RangeReader> reader;
-    const auto read_piece = [&](ArchiveFile& opened) {
-      if (!reader) reader.emplace(opened, ByteRange{0, size}, memory.buffer, checksum);
-      return reader->read_piece();
-    };
-    for (uint64_t offset = 0; offset < size;) {
-      CO_RETURN_IF_ERROR(attempt_.check_active());
-      const uint64_t max_length = std::min(size - offset, memory.buffer.get_bytes().size());
-      CO_ASSIGN_OR_RETURN(const ByteRange piece,
-                          co_await file.run_function(read_piece, max_length));
-      context_.publisher.add_progress(attempt_, {.hashed_bytes = piece.get_length()});
-      offset = piece.end;
-    }
-    co_return checksum.get_value();
   }
 
   WorkerContext& context_;
