@@ -1,5 +1,8 @@
 """The loss of a whole failure domain, and where the domains come from."""
 
+import os
+import signal
+
 import pytest
 
 from fault_fixtures import is_sanitized_build
@@ -22,6 +25,21 @@ def test_leaders_domain_dies_at_peak_traffic_in_a_store_that_is_85_percent_full(
     if is_sanitized_build():
         pytest.skip("16 instrumented daemons at peak traffic would starve the other tests")
     check_domain_loss(start_cluster(node_count=16, disk_bytes=0, uses_cgroups=True), inject_fault)
+
+
+def test_plan_outlives_run_and_a_domain_of_the_five_lowest_ranks(store, tmp_path):
+    script = 'echo result > "$MAYFLY_ROOT/file"; echo started; sleep 600; true'
+    job = store.spawn_cli("run", *store.get_options(11), "--failure-domain=ranks:5",
+                          "--memory=128M", "--staging=blocking", "--silence-timeout=3s",
+                          "--stage-out", "/", tmp_path / "archive", "--", "sh", "-c", script)
+    assert job.stdout.readline() == "started\n"
+    victims = store.get_status()["nodes"][:5]
+    job.send_signal(signal.SIGSTOP)  # A further heartbeat would give the plan to new holders.
+    for node in victims:
+        os.kill(node["pid"], signal.SIGKILL)
+    job.kill()
+    store.assert_nothing_left(timeout_seconds=60)
+    assert (tmp_path / "archive/file").read_text() == "result\n"
 
 
 def test_local_store_has_eight_blocks(start_store):
