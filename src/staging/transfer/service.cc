@@ -74,6 +74,19 @@ class Session final : public StagingSession {
 }  // namespace staging
 
 struct StagingService::Components {
+  /// A holder of the plan may have died, and not be evicted yet.
+  Task<Result<StageOutPlan>> wait_for_plan() const {
+    constexpr Duration kRetryDelay = 100ms;
+    const TimePoint deadline = environment.executor.get_time() + environment.io_timeout;
+    while (true) {
+      Result<StageOutPlan> plan = co_await queries.query_plan();
+      if (plan) co_return plan;
+      if (environment.executor.get_time() >= deadline)
+        co_return make_error(EIO, "cannot read the job's plan: {}", plan.get_error().to_string());
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+
   const StagingEnvironment environment;
   staging::Worker worker{environment};
   staging::Coordinator coordinator{environment, worker};
@@ -81,7 +94,7 @@ struct StagingService::Components {
   staging::NodeQueries queries{environment, plan_guard};
   std::unique_ptr<FileSystem> recreation_watcher = staging::create_recreation_watcher(environment);
   std::unique_ptr<FileSystem> application_file_system = staging::create_watching_file_system(
-      *recreation_watcher, worker.get_context().watches, [this] { return queries.query_plan(); });
+      *recreation_watcher, worker.get_context().watches, [this] { return wait_for_plan(); });
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 

@@ -161,7 +161,9 @@ class RestartChecker {
 
   testing::AssertionResult check_last_commit() {
     check_restart();
-    if (result_ && instants_[index_] != instants_.back()) fail("no commit has", instants_.back());
+    // An open without a write is no change that needs a commit.
+    if (result_ && instants_[index_].files != instants_.back().files)
+      fail("no commit has", instants_.back());
     return result_;
   }
 

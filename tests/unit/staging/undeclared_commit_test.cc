@@ -110,6 +110,14 @@ TEST_F(UndeclaredCommitTest, SuccessorKnowsOfADeclarationThatIsNotCommittedYet) 
   });
 }
 
+TEST_F(UndeclaredCommitTest, DeclarationOutlastsTheDeathOfTheLeader) {
+  save_file("model", "1");
+  get_nodes().crash_node({0});
+  ASSERT_TRUE(check_success(declare_instant()));
+  save_file("model", "2");
+  EXPECT_EQ(get_checkpoint_after(2min), (Contents{{"model", "1"}}));
+}
+
 TEST(DeclarationTest, FailsWithoutACheckpoint) {
   DrainCluster cluster;
   ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/results"}}));
