@@ -33,11 +33,26 @@ Exit notices went to the next eight ranks, all dead in a block of 32. They now g
 
 ## Measurements
 
-`tests/cluster/faults/test_failure_domains.py` kills the leader's domain under load.
+`check_domain_loss` kills the leader's block while a writer on each node overwrites at peak rate, in a store that is 85.3% full.
+The daemons had `--memory 128M` in cgroups and no disk, on one machine of 32 cores with a load average near 95.
+
+| Nodes, dead | Death | Longest call of a survivor | Peak RSS |
+|---|---|---|---|
+| 16, 2 | Killed | 0.26, 0.16 and 0.11 s | 111 MiB |
+| 16, 2 | Silent | 2.79, 2.76 and 2.70 s | 113 MiB |
+| 32, 4 | Killed | 0.22 s | 111 MiB |
+| 32, 4 | Silent | 3.67 s | 113 MiB |
+
+Each run restored two copies in different domains, without an error or a wrong byte. The tester's reproducer, which had failed
+16 of 16 and 55 of 400 reads, failed none.
+
+A wrong guess: a store of 16 that was filled to `ENOSPC` was expected to keep single copies. It restored all, one of them inside
+its primary's domain, with a peak RSS of 109 MiB: nodes this small keep a large margin. So a domain whose data does not fit
+has not been measured.
 
 The simulator gives domains to 70% of the seeds with six or seven nodes, and 63 of the first 1,000 seeds crash one. Its oracle
 relies on the promise and does not look at the placement. It caught `backup_ignores_domains`, `migration_ignores_domains` and
-`voters_ignore_domains` at seeds 5, 3 and 5.
+`voters_ignore_domains` at seeds 5, 3 and 5. Without them, 5,000 seeds passed.
 
 ## What remains
 
