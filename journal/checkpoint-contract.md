@@ -55,3 +55,7 @@ each rename in the archive. The restored tree and its unclosed files must equal 
 one if there are any. `unclean_commit_test.cc`, `undeclared_commit_test.cc` and
 `tests/cluster/checkpoint/test_checkpoint_contract.py` have the single rules. The tests of the inference that older
 entries name are gone with it.
+
+With 300 seeds, the model test found that a declaration failed at once if a holder of the plan had just died; it now
+retries. It also first demanded a commit for an `open` that had written nothing. That was the test's mistake: the clean
+commit before it has the same bytes.
