@@ -122,8 +122,9 @@ def test_fenced_writeback_fails_its_writer_and_the_stage_out_only(start_store, t
             assert lock_name != "file"
             holder.call(sync_mapping)
     assert [(mount / "file").read_bytes() for mount in store.mounts] == [b"closed"] * 3
-    write_file(store.mounts[0] / "file", b"!", "ab")  # It clears the mark of the evicted writer.
-    result = store.run_cli("stage-out", "/file", tmp_path / "archive", expected_code=1)
+    write_file(store.mounts[0] / "file", b"!", "ab")  # It supersedes the evicted writer.
+    result = store.run_cli("stage-out", "/file", tmp_path / "archive", "--allow-unclosed=*",
+                           expected_code=1)
     assert "a writeback of mapped pages" in result.stderr
 
 
