@@ -37,7 +37,7 @@ std::optional<std::string> find_enclosed_checkpoint(const Transfer& stage_in,
   if (!checkpoint.is_checkpoint ||
       !is_path_within(checkpoint.store_path.substr(1), stage_in.store_path.substr(1)))
     return std::nullopt;
-  const std::string directory = strip_directory(checkpoint.store_path, stage_in.store_path);
+  std::string directory = strip_directory(checkpoint.store_path, stage_in.store_path);
   for (std::string path = directory; !path.empty(); path = get_parent_path(path)) {
     if (stage_in.filter.is_excluded(path, true)) return std::nullopt;
   }
@@ -46,7 +46,7 @@ std::optional<std::string> find_enclosed_checkpoint(const Transfer& stage_in,
 
 Status exclude_enclosed_checkpoint(Transfer& stage_in, const Transfer& checkpoint,
                                    const std::vector<FileRecord>& files, bool is_restored) {
-  const std::string directory = strip_directory(checkpoint.store_path, stage_in.store_path);
+  std::string directory = strip_directory(checkpoint.store_path, stage_in.store_path);
   const std::string source = resolve_path(join_path(stage_in.archive_directory, directory));
   PathFilter::Subtree subtree{directory, checkpoint.filter.rules};
   FileSizes selected_files;
