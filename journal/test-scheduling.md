@@ -66,7 +66,8 @@ Headers take 27 to 79% of a source's time (`-ftime-trace`, 13 sources). Five sou
 
 CMake's own batches would fail on local names that several sources use, such as `kPollInterval`, and any new constant could break
 the build. `source_batches.py` separates such sources. With up to 12 in a batch, 741 translation units became 229, and the whole TSan
-build took 40 minutes; the release build with tests had taken 80. The limit is now 20, which was not measured by itself.
+build took 40 minutes; the release build with tests had taken 80. The limit is now 20, with which the ASan build took 67 minutes.
+Neither sanitizer build was timed whole without batches.
 
 - The first link failed: the fuzzers replace single members of the libraries, which a batch had merged with others.
 - `release`, `hooks` and `gcc` compile each source alone, so a missing include still fails, and the packages' code is unchanged.
@@ -100,3 +101,5 @@ xdist gives each worker two tests at the start. With the longest first, the work
 The second round now consists of the shortest.
 
 A wrong guess: the sanitizers' suites were taken for a third of the cluster phase. The release suite is 13 times as long as their selection.
+
+The estimate for a whole run with an empty cache is 19 to 21 minutes, two thirds of it before the cluster tests.
