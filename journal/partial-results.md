@@ -37,5 +37,6 @@ A file that was never closed or synced has none: no checkpoint can rely on it, a
 One bit said that the creator had not used `O_TRUNC`. Failing all such files was rejected without a trial: `cp`, `mkstemp`,
 `MPI_File_open` and Fortran's `open` all set it, and a restart often repeats an output step. The inode now has a `FileOrigin`.
 A file is partial if earlier bytes would have survived on a persistent disk: it began with an append, or it is shorter than the
-file that it would have overwritten. A program that finds the file missing and creates it by other means, as h5py does in mode
-`a`, cannot be told from one that replaces it. Unless it uses `O_TRUNC`, the earlier file is kept, with a warning.
+file that it would have overwritten. The same holds for `O_RDWR | O_EXCL` with another mode than that of `mkstemp`, which is
+[h5py's mode `a`](bugs/checkpoint-hdf5-append-replaces-result.md). A program that finds the file missing and creates it by other
+means cannot be told from one that replaces it. Unless it uses `O_TRUNC`, the earlier file is kept, with a warning.

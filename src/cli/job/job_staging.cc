@@ -23,6 +23,7 @@
 #include "staging/report/carried_report.h"
 #include "staging/report/job_report.h"
 #include "staging/report/withheld_results.h"
+#include "staging/stage_in/input_symlinks.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly {
@@ -374,6 +375,7 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores_with_retries() {
 Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   const StagingClientOptions options = make_client_options();
   RETURN_IF_ERROR(normalize_transfers(transfers));
+  staging::assign_job_input_layouts(transfers, plan_.transfers);
   Status mount_status;
   for (Transfer& transfer : transfers) {
     reserve_report_paths(transfer, arguments_);

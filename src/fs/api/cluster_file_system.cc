@@ -1,5 +1,6 @@
 #include "fs/api/cluster_file_system.h"
 
+#include "fs/api/file_origin.h"
 #include "fs/api/open_file.h"
 #include "fs/api/posix_attributes.h"
 #include "fs/cache/mount_updates.h"
@@ -17,11 +18,6 @@
 
 namespace mayfly {
 namespace {
-
-FileOrigin get_file_origin(const OpenOptions& options) {
-  if (options.is_exclusive && !options.is_probe) return FileOrigin::kExclusive;
-  return options.truncates ? FileOrigin::kTruncated : FileOrigin::kUntruncated;
-}
 
 /// Turns the codes that only the protocol distinguishes into EIO. With `has_handle`, the caller
 /// cannot repeat its lookup, so ESTALE is one of them.
@@ -243,7 +239,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
     const CreateEntry request{
-        {directory, std::move(name)}, FileType::kRegular, mode, "", get_file_origin(options)};
+        {directory, std::move(name)}, FileType::kRegular, mode, "", get_file_origin(mode, options)};
     while (true) {
       Result<FileRef> created =
           co_await run_in_directory(directory, kChange, create_entry, std::cref(request));

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/task_group.h"
+#include "fs/api/file_origin.h"
 #include "fs/api/forwarding_file_system.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/withheld_results.h"
@@ -34,7 +35,7 @@ class RecreationWatcher final : public ForwardingFileSystem {
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
     if (watched_paths_.empty() || !watched_paths_.contains(name) ||
-        !(options.truncates || (options.is_exclusive && !options.is_probe)))
+        get_file_origin(mode, options) > FileOrigin::kExclusive)
       return get_target().create_file(directory, std::move(name), mode, options);
     return create_and_record(directory, std::move(name), mode, options);
   }

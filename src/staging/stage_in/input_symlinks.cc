@@ -108,6 +108,7 @@ void assign_input_layouts(std::vector<Transfer>& transfers, const PathSelection*
   for (Transfer& transfer : transfers) {
     // A restore gives back the links that COMMAND has made, whose targets are paths in the store.
     if (transfer.direction != Direction::kStageIn || transfer.is_checkpoint) continue;
+    if (transfer.input_layout) continue;
     InputLayout layout{.tree = {transfer.archive_directory, transfer.store_path}};
     if (file_list != nullptr) layout.listed_paths = get_listed_paths(*file_list);
     for (const Transfer& input : transfers) {
@@ -119,6 +120,18 @@ void assign_input_layouts(std::vector<Transfer>& transfers, const PathSelection*
         layout.complete_trees.push_back({input.archive_directory, input.store_path});
     }
     transfer.input_layout = std::move(layout);
+  }
+}
+
+void assign_job_input_layouts(std::vector<Transfer>& stage_ins,
+                              const std::vector<Transfer>& stage_outs) {
+  assign_input_layouts(stage_ins);
+  for (Transfer& stage_in : stage_ins) {
+    for (const Transfer& stage_out : stage_outs) {
+      if (!stage_in.input_layout || !stage_out.is_checkpoint) continue;
+      stage_in.input_layout->complete_trees.push_back(
+          {stage_out.archive_directory, stage_out.store_path});
+    }
   }
 }
 

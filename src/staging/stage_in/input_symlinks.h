@@ -7,9 +7,14 @@
 namespace mayfly::staging {
 
 /// Sets `Transfer::input_layout` of the normalized stage-ins among `transfers`. `file_list` is
-/// the value of `--files-from`, or null.
+/// the value of `--files-from`, or null. A layout that is already set stays.
 void assign_input_layouts(std::vector<Transfer>& transfers,
                           const PathSelection* file_list = nullptr);
+
+/// The same for a job. The checkpoints among its `stage_outs` count as staged in even if there is
+/// nothing to restore, because a write through a symlink to their archive would bypass the commits.
+void assign_job_input_layouts(std::vector<Transfer>& stage_ins,
+                              const std::vector<Transfer>& stage_outs);
 
 /// Returns the store's target for the symlink at `path`, which is relative to the staged directory
 /// and has `target` in the archive. If `target` exists in the archive, but would not lead to a copy

@@ -149,3 +149,34 @@ def test_resumed_job_may_replace_a_result_without_a_truncate(run_attempt, tmp_pa
     run_attempt("write", "kill")
     run_attempt(step, 0)
     assert (tmp_path / "results/table").read_text() == "FIRST SECOND"
+
+
+@pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
+                         ids=["preload", "fuse", "write_behind"])
+def test_hdf5_file_in_append_mode_is_partial(run_attempt, tmp_path, options):
+    run_attempt("add_dataset", 0, *options)
+    contents = (tmp_path / "results/table").read_bytes()
+    assert "--allow-unclosed" in run_attempt("add_dataset", 123, *options)
+    assert (tmp_path / "results/table").read_bytes() == contents
+    assert read_report(tmp_path / "report")["table"]["partial"]
+
+
+def test_hdf5_file_in_append_mode_dismisses_no_withheld_result(run_attempt, tmp_path):
+    run_attempt("sync", "kill")
+    run_attempt("add_dataset", 123)
+    assert not (tmp_path / "results/table").exists()
+
+
+@pytest.mark.parametrize("step", ["replace_hdf5_file", "replace_by_copy"])
+def test_resumed_job_may_replace_an_hdf5_file(run_attempt, tmp_path, step):
+    run_attempt("add_dataset", 0)
+    contents = (tmp_path / "results/table").read_bytes()
+    run_attempt(step, 0)
+    assert (tmp_path / "results/table").read_bytes() != contents
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the last path of a continued file is compared with earlier results")
+def test_continued_result_is_partial_after_a_rename(run_attempt):
+    run_attempt("write", 0)
+    run_attempt("append_and_rename", 123)

@@ -137,6 +137,27 @@ def replace_by_temporary_file():
     os.rename(file.name, TABLE)
 
 
+def add_dataset():
+    import h5py
+    with h5py.File(TABLE, "a") as file:
+        file[os.urandom(8).hex()] = [1]
+
+
+def replace_hdf5_file():
+    import h5py
+    with h5py.File(TABLE, "w") as file:
+        file["new"] = [1]
+
+
+def replace_by_copy():
+    subprocess.run(["cp", write_outside_results("copy"), TABLE], check=True)
+
+
+def append_and_rename():
+    append()
+    TABLE.rename("final")
+
+
 if __name__ == "__main__":
     for name in "state", "results":
         (ROOT / name).mkdir(exist_ok=True)

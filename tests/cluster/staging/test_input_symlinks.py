@@ -126,3 +126,23 @@ def test_restored_symlinks_lead_where_they_did(store, archive):
     words = run_in_store(store, """mkdir jobs/detector; echo own > jobs/detector/frames
                                    cat jobs/state/input jobs/state/own""", *options)
     assert words == ["frames", "own"]
+
+
+@both_staging_modes
+def test_symlink_to_a_checkpoint_leads_to_the_store(store, archive, staging_mode):
+    (archive / "state").mkdir()
+    create_symlinks(archive, {"raw/state": "../state"})
+    for attempt in "first", "second":
+        words = run_in_store(store, f"mkdir -p state; echo {attempt} > raw/state/x; cat state/x",
+                             "--staging", staging_mode, "--stage-in", archive / "raw", "/raw",
+                             "--checkpoint", "/state", archive / "state")
+        assert words == [attempt]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a stage-in does not know the filter rules of another one")
+def test_symlink_into_a_filtered_tree_leads_to_the_store(store, archive):
+    create_symlinks(archive, {"raw/link": "../detector/frames"})
+    run_in_store(store, "echo changed > raw/link", "--stage-in", archive / "raw", "/raw",
+                 "--stage-in", archive / "detector", "/detector", "--exclude", "*.bak")
+    assert (archive / "detector/frames").read_text() == "frames\n"

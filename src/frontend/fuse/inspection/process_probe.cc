@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include <absl/strings/numbers.h>
@@ -69,16 +70,21 @@ pid_t read_process_id(pid_t thread) {
   return absl::SimpleAtoi(std::string(text.substr(0, text.find('\n'))), &process) ? process : 0;
 }
 
-ThreadState read_exit_state(const FileDescriptor& stat_file) {
+std::optional<int> read_wait_status(const FileDescriptor& stat_file) {
   TextBuffer buffer;
   const std::string_view text = read_text(stat_file, buffer);
   const std::vector<std::string> fields =
       absl::StrSplit(std::string(text.substr(text.rfind(')') + 1)), ' ', absl::SkipEmpty());
   int exit_code = 0;
   if (fields.size() <= kExitCodeIndex || !absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code)) {
-    return ThreadState::kUnknown;
+    return std::nullopt;
   }
-  return classify_exit(exit_code);
+  return exit_code;
+}
+
+ThreadState read_exit_state(const FileDescriptor& stat_file) {
+  const std::optional<int> wait_status = read_wait_status(stat_file);
+  return wait_status ? classify_exit(*wait_status) : ThreadState::kUnknown;
 }
 
 // Reading the stat file takes a lock that `execve` holds while it closes descriptors, so it would
@@ -124,6 +130,12 @@ struct GetTime : std::suspend_always {
 
 ThreadState read_thread_state(pid_t thread) {
   return read_state(thread, open_thread_file(thread, "statm"));
+}
+
+bool is_routine_termination(pid_t process, pid_t thread) {
+  const std::optional<int> wait_status = read_wait_status(open_thread_file(thread, "stat"));
+  return (wait_status && WTERMSIG(*wait_status) == SIGPIPE) ||
+         has_executed_program(process) == false;
 }
 
 MapperProbe::MapperProbe(pid_t process, bool is_forked)

@@ -27,6 +27,11 @@ constexpr bool is_killed(ThreadState state) { return state >= ThreadState::kTerm
 /// Reads the state of `thread` from /proc. Call it outside the executor.
 ThreadState read_thread_state(pid_t thread);
 
+/// Returns whether `thread` of `process`, whose state is `kTerminated`, ends as part of a program
+/// that works: from SIGPIPE, as in `sort | head`, or without an `execve` since its `fork`, as a
+/// pool's worker does. Call it outside the executor.
+bool is_routine_termination(pid_t process, pid_t thread);
+
 /// Reads the state of a process that has mappings of the mount. Use it outside the executor.
 class MapperProbe {
  public:

@@ -113,9 +113,16 @@ Task<FileHolder> WriterProcesses::find_holder(const Handle& handle, pid_t proces
 // The kernel releases a handle only after its flushes.
 auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Flush> {
   if (find_handle(handle) == nullptr) co_return {};
-  const ThreadState state = co_await probe_.get_state(thread);
+  ThreadState state = co_await probe_.get_state(thread);
   const pid_t process = co_await probe_.get_process_id(thread);
   if (state == ThreadState::kUnknown) co_return {};
+  // Every descendant of `program 2> log` holds the empty log, which was not emptied for it.
+  if (state == ThreadState::kTerminated && find_handle(handle)->is_unwritten &&
+      !find_handle(handle)->writers.contains(process)) {
+    co_await RunUnlocked([&] {
+      if (is_routine_termination(process, thread)) state = ThreadState::kExited;
+    });
+  }
   Flush flush = record_flush(*find_handle(handle), process, state);
   const bool is_running = state == ThreadState::kRunning;
   const bool may_keep_mapping = is_running && find_handle(handle)->is_mappable;
