@@ -32,6 +32,7 @@ class CommitSelection {
     for (const std::string& path : changed_directories_)
       RETURN_IF_ERROR(archive_.sync_directory(path, {}));
     plan_operations(current_, hidden_names_, {}, next);
+    for (CommitOperation& operation : next.operations) RETURN_IF_ERROR(update_removal(operation));
     if (!is_clean(next.entries)) {
       ASSIGN_OR_RETURN(const auto steps, kept_commits_.plan_last_clean(archive_, current_, next));
       RETURN_IF_ERROR(run_steps(steps));
@@ -49,6 +50,16 @@ class CommitSelection {
   Status run_steps(const std::vector<ArchiveStep>& steps) const {
     for (const ArchiveStep& step : steps)
       RETURN_IF_ERROR(run_archive_step(archive_, step, options_));
+    return {};
+  }
+
+  /// Makes `operation` remove a file of the reverted commit even if its size or mtime has changed.
+  /// A restart would otherwise restore it beside the files of the selected commit.
+  Status update_removal(CommitOperation& operation) const {
+    if (!operation.hidden_name.empty() || operation.type == EntryType::kDirectory) return {};
+    ASSIGN_OR_RETURN(const auto entry,
+                     find_entry(archive_, join_path(directory_.get_path(), operation.path)));
+    if (entry) operation.removed_copy = {entry->size, entry->preserved.mtime_ns};
     return {};
   }
 

@@ -1,5 +1,6 @@
 """The guarantees of docs/checkpoints.md, through the command line, the C API and real mounts."""
 
+import os
 import subprocess
 import sys
 
@@ -57,6 +58,25 @@ def test_recover_reverts_a_commit_from_the_middle_of_a_generation(store, run_ste
     assert run_steps("print").stdout == "model=1 optimizer=1\n"
     result = store.run_cli("recover", "--commit", "previous", tmp_path / "saved", expected_code=1)
     assert "keeps no previous commit" in result.stderr
+
+
+@pytest.mark.parametrize("contents", ["2", "damaged"], ids=["mtime", "size"])
+def test_revert_removes_a_file_that_has_changed_in_the_archive(store, run_steps, tmp_path, contents):
+    run_steps("write:step1:1", DECLARE, "wait:step1:1", "write:step2:2", DECLARE, "crash",
+              expected_code=137)
+    (tmp_path / "saved/step2").write_text(contents)
+    os.utime(tmp_path / "saved/step2", (1, 1))
+    store.run_cli("recover", "--commit", "previous", tmp_path / "saved")
+    assert (tmp_path / "saved/.mayfly-checkpoint/previous/files/step2").read_text() == contents
+    assert run_steps("print").stdout == "step1=1\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the close of a duplicate descriptor counts as the file's close")
+def test_file_that_is_open_after_the_close_of_a_duplicate_is_unclosed(run_steps):
+    result = run_steps("write_duplicate:part:half", "sleep:0.5", DECLARE, "crash",
+                       expected_code=None)
+    assert '1 file was not closed or synced: "part"' in result.stderr
 
 
 @pytest.mark.parametrize("options", [(), ("--no-preload",)], ids=["preload", "mount"])

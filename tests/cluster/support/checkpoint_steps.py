@@ -19,6 +19,13 @@ def open_file(name, text=""):
     open_files[-1].write(text)
 
 
+def write_through_duplicate(name, text):
+    """The original descriptor stays open, as in a shell's `exec 3>name; echo text >&3`."""
+    open_file(name)
+    with open(os.dup(open_files[-1].fileno()), "w") as duplicate:
+        duplicate.write(text)
+
+
 def kill_writer(name, text):
     if os.fork() == 0:
         os.write(os.open(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND), text.encode())
@@ -41,6 +48,7 @@ def wait_for_commit(name, text=""):
 OPERATIONS = {
     "write": lambda name, text: Path(name).write_text(text),
     "open": open_file,
+    "write_duplicate": write_through_duplicate,
     "kill": kill_writer,
     "inherit": close_inherited_file,
     "wait": wait_for_commit,
