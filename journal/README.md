@@ -9,6 +9,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
+- [A commit is clean although a file is still open after the close of a duplicate](bugs/checkpoint-duplicate-close-makes-commit-clean.md)
+- [A commit is clean although a synced file has later stores or `--write-behind` writes](bugs/checkpoint-unacknowledged-writes-leave-commit-clean.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
 
@@ -203,6 +205,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
 - [Without a marker, a commit lacks a renamed open file whose old name is reused](bugs/checkpoint-reused-name-drops-renamed-file.md)
+- [`recover --commit` left the changed files of the reverted commit in place](bugs/checkpoint-revert-keeps-changed-files.md)
+- [`recover` offered a revert that fails for an archive of an earlier release](bugs/checkpoint-revert-of-earlier-release-fails.md)
 - [After a revert to the previous commit, an in-place job's report does not verify](bugs/checkpoint-reverted-in-place-job-fails-verification.md)
 - [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
 - [A resumed job fails although it has written a withheld result again, with an older mtime](bugs/checkpoint-rewritten-result-with-old-mtime-fails-job.md)

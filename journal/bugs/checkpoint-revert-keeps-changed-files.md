@@ -10,5 +10,5 @@ State: fixed
   manifest.
 - **Fix:** Its removals have the files' present size and mtime. The reverted commit keeps them as the previous one.
 - **Test:**
-  `tests/cluster/checkpoint/test_checkpoint_contract.py::test_revert_removes_a_file_that_has_changed_in_the_archive`.
+  `tests/cluster/checkpoint/test_checkpoint_contract.py::test_revert_removes_a_file_that_changed_in_the_archive`.
 - **Cost:** One `stat` for each file that a selection removes.

@@ -91,7 +91,8 @@ class Recovery {
     if (has_files && *has_files) {
       print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
                              format_count(manifest->copies.size(), "file")));
-      if (archive_.get_attributes(directory.get_kept_commits().get_path(KeptCommit::kPrevious)))
+      const std::string previous = directory.get_kept_commits().get_path(KeptCommit::kPrevious);
+      if (archive_.get_attributes(previous + "/manifest.jsonl"))
         print_line("`mayfly recover --commit previous` reverts it to the commit before");
     } else if (has_files) {
       print_line(fmt::format("{:?} has no committed file", path));

@@ -61,7 +61,7 @@ def test_recover_reverts_a_commit_from_the_middle_of_a_generation(store, run_ste
 
 
 @pytest.mark.parametrize("contents", ["2", "damaged"], ids=["mtime", "size"])
-def test_revert_removes_a_file_that_has_changed_in_the_archive(store, run_steps, tmp_path, contents):
+def test_revert_removes_a_file_that_changed_in_the_archive(store, run_steps, tmp_path, contents):
     run_steps("write:step1:1", DECLARE, "wait:step1:1", "write:step2:2", DECLARE, "crash",
               expected_code=137)
     (tmp_path / "saved/step2").write_text(contents)
@@ -71,11 +71,27 @@ def test_revert_removes_a_file_that_has_changed_in_the_archive(store, run_steps,
     assert run_steps("print").stdout == "step1=1\n"
 
 
+def test_recover_offers_no_revert_without_the_previous_manifest(store, run_steps, tmp_path):
+    """Earlier releases kept the previous commit without its manifest."""
+    run_steps("write:model:1", DECLARE, "crash", expected_code=137)
+    assert "--commit previous" in store.run_cli("recover", tmp_path / "saved").stderr
+    (tmp_path / "saved/.mayfly-checkpoint/previous/manifest.jsonl").unlink()
+    assert "--commit previous" not in store.run_cli("recover", tmp_path / "saved").stderr
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="the close of a duplicate descriptor counts as the file's close")
 def test_file_that_is_open_after_the_close_of_a_duplicate_is_unclosed(run_steps):
     result = run_steps("write_duplicate:part:half", "sleep:0.5", DECLARE, "crash",
                        expected_code=None)
+    assert '1 file was not closed or synced: "part"' in result.stderr
+
+
+# It is not strict, because the kernel may write the page back at any time.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a cut does not see dirty pages")
+def test_file_with_stores_after_its_sync_is_unclosed(run_steps):
+    result = run_steps("write:part:1", "store_after_sync:part:2", "write:DONE:2", "crash",
+                       options=MARKER, expected_code=None)
     assert '1 file was not closed or synced: "part"' in result.stderr
 
 

@@ -3,6 +3,7 @@
 A step is OPERATION:NAME[:TEXT]; see OPERATIONS. ARCHIVE_DIR is the first argument.
 """
 
+import mmap
 import os
 import signal
 import subprocess
@@ -24,6 +25,13 @@ def write_through_duplicate(name, text):
     open_file(name)
     with open(os.dup(open_files[-1].fileno()), "w") as duplicate:
         duplicate.write(text)
+
+
+def store_after_sync(name, text):
+    descriptor = os.open(name, os.O_RDWR)
+    os.fsync(descriptor)
+    open_files.append(mmap.mmap(descriptor, 0))
+    open_files[-1].write(text.encode())
 
 
 def kill_writer(name, text):
@@ -49,6 +57,7 @@ OPERATIONS = {
     "write": lambda name, text: Path(name).write_text(text),
     "open": open_file,
     "write_duplicate": write_through_duplicate,
+    "store_after_sync": store_after_sync,
     "kill": kill_writer,
     "inherit": close_inherited_file,
     "wait": wait_for_commit,
