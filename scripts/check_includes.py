@@ -9,8 +9,6 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "src"
 # The client runs inside applications. It links no library, but shares headers with these.
 CLIENT_INCLUDES = {"base", "client", "fs", "fuse", "ipc"}
 CLIENT_SERVER = "ipc"
-# These need nothing else of their library, so any library may include them.
-STANDALONE_HEADERS = {"frontend/fuse/mount/kernel_version.h"}
 
 
 @functools.cache
@@ -43,8 +41,7 @@ def main() -> int:
         owner = find_owner(path)
         permitted_libraries = find_permitted_libraries(owner) if owner else set()
         for header in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
-            header_owner = find_owner((SOURCE_DIRECTORY / header).resolve())
-            if header_owner not in permitted_libraries and header not in STANDALONE_HEADERS:
+            if find_owner((SOURCE_DIRECTORY / header).resolve()) not in permitted_libraries:
                 print(f"{path}: the library {owner} may not include {header}")
                 has_finding = True
     return int(has_finding)

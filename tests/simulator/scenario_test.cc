@@ -19,8 +19,8 @@ TEST(ScenarioTest, TwoHundredSeedsCombineEveryFaultWithEveryAction) {
       for (const Action action : scenario.actions) combinations.emplace(fault, action);
     }
   }
-  EXPECT_EQ(combinations.size(),
-            static_cast<size_t>(Fault::kCount) * static_cast<size_t>(Action::kCount));
+  const size_t fault_count = static_cast<size_t>(Fault::kCount) + 1;  // With `kDomainCrash`.
+  EXPECT_EQ(combinations.size(), fault_count * static_cast<size_t>(Action::kCount));
   EXPECT_TRUE(has_clock_drift);
 }
 

@@ -6,9 +6,9 @@
 #include <bit>
 #include <span>
 
+#include "base/kernel_version.h"
 #include "client/library/mount_table.h"
 #include "client/preload/next_function.h"
-#include "frontend/fuse/mount/kernel_version.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
 namespace mayfly::preload {

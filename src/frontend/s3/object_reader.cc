@@ -1,6 +1,6 @@
 #include "frontend/s3/object_reader.h"
 
-#include "frontend/fuse/mount/kernel_version.h"
+#include "base/kernel_version.h"
 #include "frontend/s3/key_tree.h"
 
 namespace mayfly::s3 {

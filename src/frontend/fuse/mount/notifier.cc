@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "frontend/fuse/mount/kernel_version.h"
+#include "base/kernel_version.h"
 #include "frontend/fuse/mount/message.h"
 
 namespace mayfly {

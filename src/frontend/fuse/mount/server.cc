@@ -7,8 +7,8 @@
 #include <fstream>
 #include <functional>
 
+#include "base/kernel_version.h"
 #include "frontend/fuse/mount/dispatcher.h"
-#include "frontend/fuse/mount/kernel_version.h"
 #include "frontend/fuse/mount/lease_monitor.h"
 #include "frontend/fuse/mount/message.h"
 #include "frontend/fuse/mount/private_files.h"

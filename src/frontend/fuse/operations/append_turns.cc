@@ -1,6 +1,6 @@
 #include "frontend/fuse/operations/append_turns.h"
 
-#include "frontend/fuse/mount/kernel_version.h"
+#include "base/kernel_version.h"
 
 namespace mayfly {
 namespace {

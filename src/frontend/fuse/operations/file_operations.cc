@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "frontend/fuse/mount/kernel_version.h"
+#include "base/kernel_version.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 #include "frontend/fuse/operations/allocation_mode.h"
 #include "frontend/fuse/operations/read_destination.h"

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "base/kernel_version.h"
 #include "base/task_group.h"
-#include "frontend/fuse/mount/kernel_version.h"
 #include "frontend/fuse/page_cache/page_cache.h"
 
 namespace mayfly {

@@ -1,7 +1,7 @@
 // The part of `PageCache` that serves syncs, and follows those of other nodes. See
 // metadata/files/mount_updates.h.
 
-#include "frontend/fuse/mount/kernel_version.h"
+#include "base/kernel_version.h"
 #include "frontend/fuse/page_cache/page_cache.h"
 
 namespace mayfly {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "frontend/fuse/mount/kernel_version.h"
+#include "base/kernel_version.h"
 #include "frontend/fuse/mount/task_timeout.h"
 
 namespace mayfly {
