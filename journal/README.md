@@ -10,9 +10,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
 - [A commit is clean although a file is still open after the close of a duplicate](bugs/checkpoint-duplicate-close-makes-commit-clean.md)
-- [A commit is clean although a synced file has later stores or `--write-behind` writes](bugs/checkpoint-unacknowledged-writes-leave-commit-clean.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
+- [A resumed job that recreates or renames a continued result loses its earlier bytes](bugs/checkpoint-recreated-result-lacks-earlier-bytes.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
+- [A commit is clean although a synced file has later stores or `--write-behind` writes](bugs/checkpoint-unacknowledged-writes-leave-commit-clean.md)
+- [A resumed job succeeds without a result that was never closed or synced before a kill](bugs/checkpoint-unsynced-result-is-not-reported.md)
 
 ### Client
 
@@ -73,6 +76,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [Open MPI's session directory can remain in `/tmp`](bugs/operation-open-mpi-session-remains.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
+- [A worker without the preload library that Mayfly's `srun` does not start writes to the local disk of an unguarded host](bugs/operation-unwrapped-worker-writes-local-disk.md)
 
 ### S3
 
@@ -80,8 +84,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Staging
 
+- [Stage-out changes the mode of an existing sticky directory that the user cannot mark with the setuid bit](bugs/staging-foreign-sticky-directory-changes-mode.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
+- [A symlink into a stage-in with patterns leads to the archive](bugs/staging-symlink-into-filtered-input.md)
 
 ## Fixed bugs
 
@@ -130,6 +136,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A half-overwritten open file replaces its committed version if it has also grown](bugs/checkpoint-grown-overwrite-is-committed-torn.md)
 - [A restart published an atomically renamed directory with `_SUCCESS` alone](bugs/checkpoint-half-directory-is-published.md)
 - [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
+- [A resumed job that opens a result with h5py's mode `a` replaces the earlier datasets](bugs/checkpoint-hdf5-append-replaces-result.md)
 - [A writable descriptor that is never written blocks all commits](bugs/checkpoint-idle-descriptor-blocks-commits.md)
 - [An in-place job never got an added input after an attempt without a commit](bugs/checkpoint-in-place-job-loses-added-input.md)
 - [An in-place job without initial files in its checkpoint resumed with uncommitted ones](bugs/checkpoint-in-place-job-without-input-gets-uncommitted-files.md)
@@ -425,9 +432,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One failed writeback makes a whole file unreadable, with its closed data](bugs/mount-failed-writeback-makes-file-unreadable.md)
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
+- [A `pread` under a revoked lock is short, and no call reports an error](bugs/mount-fenced-read-is-short.md)
 - [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
 - [The close of a forked mapper, or of a killed writer after its `fsync`, leaves other nodes' mappings stale](bugs/mount-forked-mapper-updates-no-mount.md)
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
+- [`F_GETLK` reports pid 0 after a partial unlock](bugs/mount-getlk-gives-pid-zero.md)
 - [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
 - [A `rename` between hard links changes the paths of their descriptors](bugs/mount-hard-link-rename-moves-descriptors.md)
 - [Under Yama, `O_PATH` and inotify can get a placeholder after a failed call on the file's old name](bugs/mount-hidden-call-gets-placeholder.md)
@@ -445,6 +454,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
 - [A directory was listed as empty after another node had moved it during a local `rename` or `rmdir`](bugs/mount-moved-directory-is-listed-as-empty.md)
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
+- [A new descriptor inherits the `F_OFD_SETLK` locks of a closed one](bugs/mount-ofd-lock-is-inherited.md)
 - [`open` gives `EAGAIN` just as a restarted daemon mounts](bugs/mount-open-gives-eagain-during-restart.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [In the cached mode, a page fault during truncates of two nodes can raise `SIGBUS`](bugs/mount-page-fault-during-resize-raises-sigbus.md)
@@ -631,6 +641,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
 - [The copy of a committed file within the archive ignored `--archive-bandwidth`](bugs/staging-duplicate-ignores-bandwidth.md)
 - [Results in a directory that has stayed empty are never precopied](bugs/staging-empty-directory-is-never-saved.md)
+- [An empty log fails a job that has a pool or a pipeline](bugs/staging-empty-log-fails-job.md)
 - [A new, excluded input file made a restart bring back removed files](bugs/staging-excluded-input-restores-deleted-checkpoint-file.md)
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
 - [One failed `msync` made teardown discard the whole file](bugs/staging-failed-writeback-discards-file.md)
@@ -704,6 +715,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The survivor of two nodes could not read input that had not arrived](bugs/staging-survivor-cannot-read-input.md)
 - [The survivor of two nodes could not stage out after the death of a coordinator](bugs/staging-survivor-keeps-orphaned-copies.md)
 - [The last node refused a stage-out into the input's directory](bugs/staging-survivor-refuses-stage-out-beside-input.md)
+- [On a first start, an input symlink to the checkpoint leads to the archive](bugs/staging-symlink-bypasses-checkpoint.md)
 - [An unreadable result counted as overwritten by one in another case](bugs/staging-unreadable-result-counts-as-conflict.md)
 - [`recover` brings back what a dead node had saved, while some result is open or cannot be saved](bugs/staging-unsaved-result-keeps-deleted-files.md)
 - [A virtual dataset that names the mount reads as zeros in the archive](bugs/staging-virtual-dataset-names-mount.md)
@@ -739,6 +751,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Fourth review of changed tests](changed-tests-fourth-review.md)
 - [A review of changed tests](changed-tests-review.md)
 - [Second review of changed tests](changed-tests-second-review.md)
+- [Seventh review of changed tests](changed-tests-seventh-review.md)
 - [Sixth review of changed tests](changed-tests-sixth-review.md)
 - [Third review of changed tests](changed-tests-third-review.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
@@ -764,6 +777,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Assumptions about Slurm, Open MPI, FUSE and S3](external-assumptions.md)
 - [Failed disks](failed-disks.md)
 - [The stall of a failover](failover-stall.md)
+- [Failure domains](failure-domains.md)
 - [Pruning the fallback copy of a full node](fallback-pruning.md)
 - [Flow control](flow-control.md)
 - [FUSE: kernel caches, mapped pages and the mount's lifetime](fuse-caching.md)

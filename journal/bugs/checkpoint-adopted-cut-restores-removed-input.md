@@ -10,3 +10,5 @@ State: fixed
 - **Fix:** The replica has them.
 - **Test:** `CutOfADeadLeaderAccountsForTheInput` in `tests/unit/staging/declared_marker_test.cc`.
 - **Cost:** The paths of open files are sent twice.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

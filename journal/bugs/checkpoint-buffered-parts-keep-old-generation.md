@@ -11,3 +11,5 @@ State: fixed
 - **Test:** `tests/unit/staging/declared_marker_test.cc`, `MarkerWaitsForAnOpenPartWhoseWritesAreAllBuffered`.
 - **Cost:** A log that is reopened and idle delays one commit by up to 30 s. A program that always flushes its parts
   in place after the marker gets a commit only when it succeeds.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `ClockOffsetsAndStepsChangeNoCommit`; the tester's own case
   failed before the fix and passes after it.
 - **Cost:** Each marker waits for a round.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

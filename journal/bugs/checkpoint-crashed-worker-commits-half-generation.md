@@ -10,3 +10,5 @@ State: fixed
   `tests/cluster/checkpoint/test_final_generation.py::test_resumed_job_knows_that_its_marker_has_ended_two_generations` and
   `test_failure_after_an_overwrite_in_place_keeps_the_generation`; seen to fail without the fix.
 - **Cost:** See [checkpoint-inferred-generations.md](checkpoint-inferred-generations.md).
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

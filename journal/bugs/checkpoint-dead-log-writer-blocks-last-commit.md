@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `NewFileOfADeadWriterDoesNotBlockTheLastCommit`; the tester's
   own case failed before the fix and passes after it.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

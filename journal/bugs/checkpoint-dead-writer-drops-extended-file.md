@@ -17,3 +17,5 @@ State: fixed
 - **Cost:** Three more bytes in each inode, and the skipped generation.
 - **Failed attempts:** Refusing all commits while such a file stands was rejected without a trial: a job that restarts
   its ranks and leaves the torn generation behind would never get another.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -10,3 +10,5 @@ State: fixed
 - **Fix:** An announcement of an empty file counts even if its ctime is unchanged.
 - **Test:** `ChangeOrderTest.EmptyMarkerThatIsScannedBeforeItsCloseIsNewest`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -10,3 +10,5 @@ State: fixed
   committed version.
 - **Test:** `tests/unit/staging/checkpoint_test.cc`, `OverwrittenOpenFileThatHasGrownIsNoLog`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

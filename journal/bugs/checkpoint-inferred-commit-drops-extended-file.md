@@ -9,7 +9,7 @@ State: fixed
 - **Cause:** `CheckpointScan::select_extended_files` looked for the earlier version under the same path only.
 - **Fix:** It also selects a grown inode that the commit has under another path, and a file with `O_APPEND` writes after
   a close.
-- **Test:** `ExtendedFileIsCommittedUnderAPathThatTheLastCommitLacks` in `tests/unit/staging/checkpoint_order_test.cc`.
+- **Test:** `ExtendedFileIsCommittedUnderAPathThatTheLastCommitLacks` in `tests/unit/staging/unclean_commit_test.cc`.
 - **Cost:** Such a commit needs a cut.
 - **Failed attempts:** The first fix committed a renamed file that a dead writer had overwritten and extended, and still
   dropped one that was being overwritten. An independent tester (a model) found both. Such a file now keeps its committed

@@ -7,6 +7,6 @@ State: fixed
   file 1255 without 1253.
 - **Cause:** It merged two scans by comparing ctimes with the leader's wall time.
 - **Fix:** It is a cut; see [checkpoint-cuts.md](../checkpoint-cuts.md).
-- **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `DirectoryThatKeepsMovingIsCommittedWholeAndOnce`; the
+- **Test:** `tests/unit/staging/undeclared_commit_test.cc`, `DirectoryThatKeepsMovingIsCommittedWholeAndOnce`; the
   tester's own case failed before the fix and passes after it.
 - **Cost:** Changes in the directory wait for a round, at most every 10 s.

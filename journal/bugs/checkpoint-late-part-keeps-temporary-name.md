@@ -9,3 +9,5 @@ State: fixed
   had, can still be committed first.
 - **Test:** `tests/unit/staging/declared_marker_test.cc`, `PartMayGetItsFinalNameAfterTheMarker`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

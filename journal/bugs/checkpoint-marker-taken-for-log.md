@@ -10,3 +10,5 @@ State: fixed
 - **Test:** `tests/unit/staging/checkpoint_policy_test.cc`, `MarkerThatIsSeenBeforeItsWriteIsNoLog`, and
   `tests/unit/staging/declared_marker_test.cc`, `UnwrittenMarkerIsCompleteOnlyOnceItIsReleased`; not run without the fix.
 - **Cost:** A shell's marker takes two rounds.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `tests/unit/staging/checkpoint_policy_test.cc`, `MarkerThatIsWrittenAndRemovedBetweenTwoScansStillCounts`;
   not run without the fix.
 - **Cost:** One message for each removal.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

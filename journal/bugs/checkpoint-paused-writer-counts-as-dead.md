@@ -17,3 +17,5 @@ State: fixed
   part until its close, which is [the ambiguity of parts and logs](checkpoint-open-part-counts-as-log.md).
 - **Failed attempts:** Keeping a returned node's log in the waiting cut skipped that generation: the node's join ends
   the cut's protection, so the copy finds the log changed.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

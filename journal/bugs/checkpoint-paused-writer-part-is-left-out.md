@@ -13,3 +13,5 @@ State: fixed
 - **Cost:** If the node has died, that one generation is skipped.
 - **Failed attempts:** Treating the file as any open one committed a dead node's half file as a log, and blocked later
   markers for 30 s. An independent tester (a model) found both.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -11,5 +11,6 @@ State: open
   found its file missing equal those of one that replaces it.
 - **Fix:** None. Only a store that shows the earlier results would be exact; see [the design](../partial-results.md).
   Keep such a file in the checkpoint directory.
-- **Test:** `tests/cluster/checkpoint/test_unclosed_results.py::test_continued_result_is_partial_after_a_rename`, expected to fail.
+- **Test:** `tests/cluster/checkpoint/test_unclosed_results.py::test_continued_result_is_partial_after_a_rename` and
+  `test_result_that_is_created_instead_of_continued_is_partial`, expected to fail.
 - **Cost:** None.

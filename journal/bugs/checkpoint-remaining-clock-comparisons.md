@@ -17,3 +17,5 @@ State: fixed
   `tests/cluster/checkpoint/test_resumed_reports.py::test_mtimes_do_not_select_the_earlier_reports`.
 - **Cost:** Up to five concurrent messages for an announcement, not one. A start reads the earlier reports beside its
   own.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -9,3 +9,5 @@ State: fixed
 - **Fix:** The cut is void if that file has a committed version or a closed sibling.
 - **Test:** `tests/unit/staging/declared_marker_test.cc`, `OpenPartThatIsRemovedEndsNoGeneration`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

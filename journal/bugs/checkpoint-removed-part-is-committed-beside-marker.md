@@ -18,3 +18,5 @@ State: fixed
   has skipped those, the commit copies them too.
 - **Failed attempts:** Keeping all such files made the archive need space for three generations. With a quota of 2.5,
   every later commit failed. An independent tester (a model) found that.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -10,4 +10,4 @@ State: fixed
 - **Fix:** [The contract](../checkpoint-contract.md) makes the declared state the restored one. A program that declares
   after it has pruned gets no removed generation back, and needs space for two.
 - **Test:** `ArchiveWithSpaceForTwoGenerationsGetsEach` in `tests/unit/staging/declared_marker_test.cc`.
-- **Cost:** A program that prunes after its marker needs space for three generations; the full archive is reported.
+- **Cost:** A program that prunes after its marker [needs space for three generations](checkpoint-pruning-needs-three-generations.md).

@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `tests/unit/staging/declared_marker_test.cc`, `RestoredLogMayFollowTheLastMarkerOfAFailedJob`; the tester's
   own case failed before the fix and passes after it.
 - **Cost:** Each marker waits for a round.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

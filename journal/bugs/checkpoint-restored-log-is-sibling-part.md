@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** Committed logs are no siblings.
 - **Test:** `tests/unit/staging/declared_marker_test.cc`, `CommittedLogDoesNotMakeItsSiblingAPart`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

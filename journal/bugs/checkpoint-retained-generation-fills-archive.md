@@ -14,3 +14,5 @@ State: fixed
 - **Cost:** An optional field, and one more manifest for each generation. A removal that no round has recorded before
   the fault, which takes 200 ms, counts like one that follows the next marker: that commit needs space for three
   generations.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -12,3 +12,5 @@ State: fixed
 - **Cost:** That copy.
 - **Failed attempts:** The first fix had no copy, so such an archive got no commit until the file was synced. An
   independent tester (a model) found that.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

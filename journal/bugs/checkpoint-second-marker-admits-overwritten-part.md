@@ -10,3 +10,5 @@ State: fixed
   [checkpoint-open-part-counts-as-log.md](checkpoint-open-part-counts-as-log.md).
 - **Test:** `tests/unit/staging/declared_marker_test.cc`, `SecondMarkerDoesNotAdmitAnOverwriteOfAnOpenPart`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

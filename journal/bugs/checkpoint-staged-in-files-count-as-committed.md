@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `tests/cluster/checkpoint/test_checkpoint_restarts.py::test_staged_in_file_below_the_checkpoint_is_committed`; seen
   to fail without the fix.
 - **Cost:** One more `stat` for each restored entry.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

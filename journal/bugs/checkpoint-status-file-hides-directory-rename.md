@@ -8,5 +8,5 @@ State: fixed
 - **Cause:** Any rewritten file outside the directory was taken for the next generation; see
   [checkpoint-moved-backup-completes-generation.md](checkpoint-moved-backup-completes-generation.md).
 - **Fix:** It counts only if it lies beside or below another marker, or is larger than the directory and 4 KiB.
-- **Test:** `tests/unit/staging/declared_marker_test.cc`, `StatusFileDoesNotHideTheRenameOfAGeneration`.
+- **Test:** `tests/unit/staging/declared_marker_test.cc`, `RenameAboveAMarkerDeclaresIfNothingElseHasChangedOrItMatches`.
 - **Cost:** A small part that lies outside all directories with markers is taken for a status file.

@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `tests/unit/staging/checkpoint_order_test.cc`, `TerminatedWriterDoesNotReplaceACommittedFileAfterSuccess`;
   the tester's own case failed before the fix and passes after it.
 - **Cost:** Such a job exits with 123.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

@@ -16,3 +16,5 @@ State: fixed
   The second version took every file for new whose path the last commit lacked. It dropped a committed file whose
   directory had been renamed, and a closed one that was open again for appends. An independent tester (a model) found
   that before it was merged; `DeadWriterTest` covers both.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

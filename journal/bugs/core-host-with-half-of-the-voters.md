@@ -6,5 +6,5 @@ State: fixed
 - **Symptom:** The host with two daemons crashed. All data was intact, and no lease was renewed again.
 - **Cause:** That host had two of the four voters.
 - **Fix:** Of three or more hosts, none keeps half of the voters: its last ones are left out.
-- **Test:** `VotersTest.AnyTwoOfThreeHostsHaveAMajority` in `tests/unit/membership`; run only with the fix.
+- **Test:** `VotersTest.AnyTwoOfThreeDomainsHaveAMajority` in `tests/unit/membership`; run only with the fix.
 - **Cost:** Five daemons, three of them on one host, have three voters instead of five.

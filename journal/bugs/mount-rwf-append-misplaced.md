@@ -9,6 +9,7 @@ State: open
   and still overwrites with `--write-behind`, or if the daemon raises the kernel's size before the request has arrived.
 - **Cause:** These requests equal those of plain writes, which every rank of a shared checkpoint sends.
 - **Fix:** None. Telling them apart needs an inspection of each such plain write, or its refusal.
-- **Test:** `test_rwf_append_follows_an_unclosed_write_after_a_hole` in `tests/cluster/semantics/test_fuse_limits.py` is an
-  expected failure.
+- **Test:** `test_rwf_append_follows_an_unclosed_write_after_a_hole` and `test_rwf_noappend_overwrites_at_the_kernels_size` in
+  `tests/cluster/semantics/test_fuse_limits.py`, and `test_hidden_rwf_append_follows_another_nodes_truncate` in
+  `tests/cluster/page_cache/test_hidden_calls.py`, are expected failures. The hidden overwrites have no test.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`, `fuse_write_flags`; `generic_write_checks` reads the size without a request.

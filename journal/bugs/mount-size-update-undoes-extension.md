@@ -15,7 +15,8 @@ State: open
   has mapped the range. Open, by reasoning: stores of another process, or into a mapping that is made just after that write.
 - **Test:** `tests/cluster/page_cache/test_shared_extensions.py`, also in the guests; `WriteDuringLoadTest` and
   `LoadDoesNotBorrowTheInodeLockThatAWriteHolds` in `tests/unit/fuse/page_cache_test.cc`, whose kernel stops between setting
-  the size and truncating. No test can stop a real one there. `CachedWriteOfAProcessWithoutAMappingSucceeds` has the open case.
+  the size and truncating. No test can stop a real one there.
+  `ExpectedFailureStoreOfAnotherProcessAfterACachedWriteSurvives` has the open case.
 - **Cost:** a `stat` or `read` that finds a new size waits for its node's `fsync` of the file.
 - **Failed attempts:** with only the first change, 3 of 3 runs on Linux 7.3 and 1 of 4 on 5.10 and 6.1 still
   lost stores.

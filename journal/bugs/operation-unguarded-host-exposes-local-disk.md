@@ -16,5 +16,4 @@ State: fixed
 - **Failed attempts:** A task prolog with the same check. A user's prolog, a container or `--export` disabled it.
 - **Not built:** Excluding every node without a daemon. A job may run other tasks on the nodes beyond `--nodes`, and the example
   probes all nodes after a daemon's death; both are safe, since those paths give errors.
-- **Beyond reach:** A worker without the library that Mayfly's `srun` does not start, on a host that has rebooted since bring-up.
-  Nothing of Mayfly runs on that host or in that launch.
+- **Beyond reach:** [A worker that Mayfly's `srun` does not start](operation-unwrapped-worker-writes-local-disk.md).

@@ -10,3 +10,5 @@ State: fixed
 - **Test:** `test_excluded_input_does_not_restore_a_deleted_checkpoint_file` in
   `tests/cluster/checkpoint/test_checkpoint_restarts.py`.
 - **Cost:** None.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

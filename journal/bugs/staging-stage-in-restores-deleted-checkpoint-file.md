@@ -14,3 +14,5 @@ State: fixed
   staged in again. If the checkpoint has rules, a removed directory returns, because it may hold excluded files.
 - **Failed attempts:** Taking any manifest with entries for such a commit omitted input that no commit had seen,
   beside initial files of the user. An independent tester (a model) found that.
+- **Later:** [The contract](../checkpoint-contract.md) has replaced this fix, and deleted tests that are named above.
+  [A review](../changed-tests-seventh-review.md#deleted-tests) names their successors.

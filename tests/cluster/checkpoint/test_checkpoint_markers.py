@@ -89,3 +89,5 @@ def test_independent_workers_have_whole_parts_or_an_unclean_commit(store, tmp_pa
             continue
         [step] = set((archive / f"part{rank}").read_text().split())
         assert int(step) - int((archive / f"DONE{rank}").read_text()) in (0, 1)
+    store.run_job(2, "--checkpoint", "/state", archive, "--", "true",
+                  expected_code=122 if "not closed or synced" in warning else 0)

@@ -180,3 +180,18 @@ def test_resumed_job_may_replace_an_hdf5_file(run_attempt, tmp_path, step):
 def test_continued_result_is_partial_after_a_rename(run_attempt):
     run_attempt("write", 0)
     run_attempt("append_and_rename", 123)
+
+
+def test_result_that_is_created_instead_of_continued_is_partial(run_attempt, tmp_path, request):
+    run_attempt("write", "kill")
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="its calls equal those of a replacement"))
+    run_attempt("append_after_header", 123)
+    assert (tmp_path / "results/table").read_text() == "first second"
+
+
+def test_resumed_job_fails_for_a_result_that_was_never_synced(run_attempt, request):
+    run_attempt("write_without_sync", "kill")
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="the archive has no record of the file"))
+    run_attempt("do_nothing", 123)

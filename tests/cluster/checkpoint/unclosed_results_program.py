@@ -54,6 +54,10 @@ def sync():
     os.fsync(write_to_descriptor(TABLE, os.O_TRUNC, b"first second"))
 
 
+def write_without_sync():
+    write_to_descriptor(TABLE, os.O_TRUNC, b"first second")
+
+
 def write_after_sync():
     descriptor = write_to_descriptor(TABLE, os.O_TRUNC, b"first")
     os.fsync(descriptor)
@@ -121,6 +125,12 @@ def write_in_subdirectory():
 
 def append():
     os.close(write_to_descriptor(TABLE, os.O_APPEND, b"third"))
+
+
+def append_after_header():
+    if not TABLE.exists():
+        TABLE.write_text("header")
+    append()
 
 
 def overwrite_start():

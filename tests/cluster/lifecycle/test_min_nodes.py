@@ -3,6 +3,7 @@
 import fcntl
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -305,6 +306,14 @@ def test_plain_worker_with_own_options_gets_an_error_on_a_node_without_a_block(s
     job = submit_job_without_block(start_slurm(3), "--no-preload", command)
     assert "mkdir status 0" not in job.read_output()
     assert job.get_field("ExitCode") == "125:0"
+
+
+def test_plain_worker_of_slurms_own_srun_gets_an_error_without_a_block(start_slurm, request):
+    command = WORKER_ON_NODE2.replace("srun", shutil.which("srun"))
+    output = submit_job_without_block(start_slurm(3), "--no-preload", command).read_output()
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="no code of Mayfly runs in that step"))
+    assert "mkdir status 0" not in output
 
 
 def test_srun_selects_no_node_without_a_block(start_slurm):

@@ -121,6 +121,15 @@ def test_hidden_rwf_append_follows_an_unclosed_append(paths, write_unclosed):
     assert paths[2].read_bytes() == b"first,second"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request lacks the call's flags")
+def test_hidden_rwf_append_follows_another_nodes_truncate(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"header,")
+        os.truncate(paths[1], 0)
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"second"
+
+
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
 def test_hidden_rwf_noappend_is_refused(paths):
     paths[0].write_bytes(b"old")

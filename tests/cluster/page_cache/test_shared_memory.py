@@ -53,6 +53,19 @@ def test_increments_between_syncs_are_all_counted(paths):
     assert paths[2].read_bytes() == bytes([20, 0])
 
 
+def test_store_after_another_nodes_sync_replaces_the_synced_value(paths):
+    """As in local shared memory, an increment is lost if its load precedes the other store."""
+    with map_under_shared_locks(paths) as (descriptors, mappings):
+        values = [mapping[0] for mapping in mappings]
+        mappings[0][0] = values[0] + 1
+        os.fsync(descriptors[0])
+        assert mappings[1][0] == 1
+        mappings[1][0] = values[1] + 2
+        os.fsync(descriptors[1])
+        assert mappings[0][0] == 2
+    assert paths[2].read_bytes() == b"\2\0"
+
+
 def test_disjoint_stores_are_merged(paths):
     with map_under_shared_locks(paths) as (descriptors, mappings):
         for _ in range(20):

@@ -179,6 +179,19 @@ def test_read_only_directory_passes_on_a_group_that_the_user_lacks(user_store, s
 
 
 @requires_root
+def test_sticky_directory_of_a_group_that_the_user_lacks_keeps_its_mode(user_store, request):
+    archive = user_store.directory.parent / "archive"
+    create_read_only_directory(archive / "scan")
+    os.chown(archive / "scan", -1, PROJECT_GROUP)
+    (archive / "scan").chmod(0o3755)
+    user_store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec",
+                       'mkdir -m 555 "$MAYFLY_ROOT/scan"', cwd=archive.parent)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="it looks like a provisional directory"))
+    assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o3755
+
+
+@requires_root
 def test_checkpoint_is_committed_in_read_only_directories(user_store):
     directory = user_store.directory.parent
     archive = directory / "archive"

@@ -129,6 +129,18 @@ TEST(AppendTest, PrimaryCompletesAPartialAppendBeforeTheNextOne) {
             std::pair(EIO, std::string("1122,1122")));
 }
 
+TEST(AppendTest, PrimaryCompletesAPartialAppendBeforeAnotherNodesFirstWrite) {
+  SharedLog log(2);
+  const auto append = log.start_partial_append();
+  log.cluster.pause_and_evict(kClient);
+  log.cluster.clear_filters();
+  log.cluster.observer.write_file(log.observer_handle, log.offset + 4, "22").get();
+  EXPECT_EQ(log.read_records(), "111122");
+  log.cluster.rejoin_node(kClient);
+  EXPECT_EQ(append.get(), log.offset);
+  EXPECT_EQ(log.read_records(), "111122");
+}
+
 TEST(AppendTest, PrimaryCompletesAPartialAppendForAReader) {
   SharedLog log(2);
   const auto append = log.start_partial_append();

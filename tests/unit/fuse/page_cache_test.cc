@@ -1,5 +1,7 @@
 #include "frontend/fuse/page_cache/page_cache.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "frontend/fuse/mount/lease_monitor.h"
 #include "fuse/fake_kernel.h"
 #include "fuse/simulated_store.h"
@@ -186,6 +188,13 @@ TEST_F(WriteDuringLoadTest, CachedWriteFailsIfTheLoadMayWaitForItsPage) {
 TEST_F(WriteDuringLoadTest, CachedWriteOfAProcessWithoutAMappingSucceeds) {
   cache.set_mapping_inspector([](pid_t, FileRange) -> Task<bool> { co_return false; });
   EXPECT_TRUE(write_and_store(/*is_direct=*/false, 5s));
+}
+
+TEST_F(WriteDuringLoadTest, ExpectedFailureStoreOfAnotherProcessAfterACachedWriteSurvives) {
+  cache.set_mapping_inspector([](pid_t, FileRange) -> Task<bool> { co_return false; });
+  ASSERT_TRUE(write_and_store(/*is_direct=*/false, 5s));
+  const bool has_page = kernel.pages.contains(offset);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_page), "has_page");
 }
 
 TEST_F(PageCacheTest, ExtensionByALocalWriteDropsThePaddingThatAnotherNodeHasFilled) {

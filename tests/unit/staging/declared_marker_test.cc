@@ -1,6 +1,7 @@
 // Which states of a checkpoint with a declared marker are committed.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "staging/marker_cluster.h"
 
@@ -104,7 +105,6 @@ TEST_F(DeclaredMarkerTest, NeitherARemovalNorAnAppendAfterTheMarkerIsCommitted) 
 
 class SmallArchiveTest : public DeclaredMarkerTest {
  protected:
-  /// The archive has space for 2.5 generations.
   SmallArchiveTest() {
     get_archive().set_faults(
         {.before_operation = [this](const SimulatedArchive::Operation& operation) -> Status {
@@ -112,7 +112,7 @@ class SmallArchiveTest : public DeclaredMarkerTest {
           uint64_t used_bytes = 0;
           for (const auto& [path, entry] : get_archive().get_tree("/saved"))
             used_bytes += entry.contents.size();
-          return used_bytes > 250 * kKiB ? Error{ENOSPC} : Status();
+          return used_bytes > capacity_bytes ? Error{ENOSPC} : Status();
         }});
   }
 
@@ -128,6 +128,17 @@ class SmallArchiveTest : public DeclaredMarkerTest {
       get_simulation().run_for(1min);
     }
   }
+
+  /// Removes the previous generation after the marker, and returns the committed marker.
+  std::string declare_and_prune(int step) {
+    save_file(fmt::format("model{}", step), make_large_part('x'));
+    save_file("DONE", std::to_string(step));
+    if (step > 1)
+      run_call(remove_store_entry(get_survivor(), fmt::format("/state/model{}", step - 1)));
+    return get_checkpoint_after(5s)["DONE"];
+  }
+
+  uint64_t capacity_bytes = 250 * kKiB;  ///< For 2.5 generations.
 };
 
 TEST_F(SmallArchiveTest, ArchiveWithSpaceForTwoGenerationsGetsEach) {
@@ -136,6 +147,46 @@ TEST_F(SmallArchiveTest, ArchiveWithSpaceForTwoGenerationsGetsEach) {
 
 TEST_F(SmallArchiveTest, SuccessorOfTheLeaderFreesARemovedGeneration) {
   expect_each_generation_is_committed(2);
+}
+
+TEST_F(SmallArchiveTest, SpaceForThreeGenerationsSufficesForPruningAfterTheMarker) {
+  capacity_bytes = 350 * kKiB;
+  for (int step = 1; step <= 5; ++step) {
+    EXPECT_EQ(declare_and_prune(step), std::to_string(step));
+    if (step != 2) continue;
+    get_nodes().crash_node({0});
+    get_simulation().run_for(1min);
+  }
+}
+
+TEST_F(SmallArchiveTest, ExpectedFailureSpaceForTwoGenerationsSufficesForPruningAfterTheMarker) {
+  for (const int step : {1, 2}) ASSERT_EQ(declare_and_prune(step), std::to_string(step));
+  const std::string committed_step = declare_and_prune(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(committed_step, "3"), "committed_step");
+  EXPECT_THAT(read_output(), testing::HasSubstr("No space left"));
+  EXPECT_FALSE(finish_job(false));
+  EXPECT_EQ(get_checkpoint_after(0s), (Contents{{"DONE", "2"},
+                                                {"model1", make_large_part('x')},
+                                                {"model2", make_large_part('x')}}));
+}
+
+TEST_F(SmallArchiveTest, RemovedFileThatALaterMarkerHasAgainIsNotFreed) {
+  for (const std::string step : {"1", "2"}) {
+    save_file("model" + step, step);
+    save_file("DONE", step);
+  }
+  for (const auto& [from, to] :
+       {std::pair("/state/model1", "/moved"), {"/moved", "/state/model1"}}) {
+    get_simulation().run_for(2s);
+    run_call(rename_store_file(get_survivor(), from, to));
+  }
+  save_file("DONE", "3");
+  const Contents expected{{"DONE", "3"}, {"model1", "1"}, {"model2", "2"}};
+  ASSERT_EQ(get_checkpoint_after(2s), expected);
+  for (const char* name : {"a", "b", "c", "d"}) save_file(name, make_large_part('x'));
+  run_call(remove_store_entry(get_survivor(), "/state/model1"));
+  save_file("DONE", "4");
+  EXPECT_EQ(get_checkpoint_after(10s), expected);
 }
 
 TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName) {
@@ -303,6 +354,72 @@ TEST_F(DeclaredMarkerTest, NewLogOfAnEvictedNodeDoesNotBlockTheLastCommit) {
   EXPECT_THAT(list_unclosed_paths(), testing::ElementsAre("log"));
   EXPECT_EQ(get_checkpoint_after(0s), expected);
 }
+
+/// The parameter says whether the writer dies before the marker.
+class DeadWriterTest : public DeclaredMarkerTest, public testing::WithParamInterface<bool> {
+ protected:
+  void commit_and_rename_directory() {
+    run_call(make_store_directory(get_survivor(), "/state/old"));
+    save_file("old/history", "closed");
+    save_generation("1");
+    get_simulation().run_for(2s);
+    run_call(rename_store_file(get_survivor(), "/state/old", "/state/new"));
+  }
+
+  Contents kill_writer_at_marker(const std::string& path, FileHandle handle) {
+    if (!GetParam()) save_generation("2");
+    mark_killed_writer(path);
+    close_file(handle);
+    if (GetParam()) save_generation("2");
+    return get_checkpoint_after(2s);
+  }
+};
+
+TEST_P(DeadWriterTest, ExtendedFileInARenamedDirectoryIsCommitted) {
+  commit_and_rename_directory();
+  const FileHandle handle = reopen_file("new/history");
+  run_call(write_text_at(get_survivor(), handle, 6, "+"));
+  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], "closed+");
+}
+
+TEST_P(DeadWriterTest, UncommittedFileThatWasExtendedWithoutAppendsIsCommitted) {
+  save_file("history", "closed");
+  const FileHandle handle = reopen_file("history");
+  run_call(write_text_at(get_survivor(), handle, 6, "+"));
+  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
+  save_generation("3");
+  get_nodes().crash_node({0});
+  get_simulation().run_for(10s);
+  Contents expected = save_generation("4");
+  expected["history"] = "closed+";
+  EXPECT_EQ(get_checkpoint_after(10s), expected);
+}
+
+TEST_P(DeadWriterTest, CommittedLogKeepsItsLinesAndOverwrites) {
+  for (const std::string name : {"log", "trajectory"}) {
+    save_file(name, "#");
+    const FileHandle handle = reopen_file(name);
+    run_call(write_text_at(get_survivor(), handle, 1, "1"));
+    save_generation(name);
+    ASSERT_EQ(get_checkpoint_after(35s)[name], "#1");
+    run_call(write_text_at(get_survivor(), handle, name == "log" ? 2 : 1, "2"));
+    kill_writer_at_marker(name, handle);
+    save_generation("3");
+    Contents checkpoint = get_checkpoint_after(2s);
+    EXPECT_EQ(checkpoint["DONE"], "3");
+    EXPECT_EQ(checkpoint[name], name == "log" ? "#12" : "#2");
+  }
+}
+
+TEST_P(DeadWriterTest, NewFileIsUnclosedEvenIfItWasClosedWhileEmpty) {
+  const FileHandle handle = open_file("optimizer", "");
+  run_call(get_survivor().flush_file(handle));
+  run_call(write_text_at(get_survivor(), handle, 0, "half"));
+  EXPECT_EQ(kill_writer_at_marker("optimizer", handle)["optimizer"], "half");
+  EXPECT_THAT(list_unclosed_paths(), testing::ElementsAre("optimizer"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Order, DeadWriterTest, testing::Bool());
 
 TEST(DeclaredMarkerEndTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
   for (const NodeId node : {SeededFault::kSurvivor, NodeId{3}}) {

@@ -145,6 +145,24 @@ TEST(UnclosedFileTest, PartThatIsClosedAfterTheMarkerDoesNotChangeItsCommit) {
   EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/.mayfly-checkpoint/last-clean"));
 }
 
+TEST(UnclosedFileTest, ExtendedFileIsCommittedUnderAPathThatTheLastCommitLacks) {
+  for (const char* marker : {"DONE", ""}) {
+    MarkerCluster cluster({.marker = marker});
+    FileSystem& file_system = cluster.get_survivor();
+    for (const char* name : {"old", "model", "DONE"}) cluster.save_file(name, "1");
+    cluster.get_simulation().run_for(5s);
+    cluster.run_call(rename_store_file(file_system, "/state/old", "/state/renamed"));
+    cluster.save_file("reopened", "1");
+    for (const char* name : {"renamed", "reopened"})
+      cluster.run_call(write_text_at(file_system, cluster.reopen_file(name), 1, "+"));
+    cluster.get_simulation().run_for(2s);
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, "2");
+    EXPECT_EQ(cluster.get_checkpoint_after(1min),
+              (Contents{{"DONE", "2"}, {"model", "2"}, {"renamed", "1+"}, {"reopened", "1+"}}));
+    EXPECT_THAT(cluster.list_unclosed_paths(), ElementsAre("renamed", "reopened"));
+  }
+}
+
 TEST(KeptCommitTest, SlowArchiveDoesNotSkipTheLastCleanCut) {
   MarkerCluster cluster({.limits = {20 * kKiB}});
   cluster.save_file("input", std::string(100 * kKiB, 'x'));
@@ -166,6 +184,33 @@ TEST(KeptCommitTest, ArchiveWithoutHardLinksKeepsTheLastCleanCommit) {
   SimulatedArchive archive = cluster.get_archive().make_copy();
   archive.set_faults(faults);
   EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kLastClean), make_first_generation());
+}
+
+TEST(KeptCommitTest, PreviousCommitIsRestorableAfterAKillAtAnyCall) {
+  MarkerCluster cluster({.marker = ""});
+  std::vector<Contents> commits(1);
+  cluster.get_archive().set_faults({.before_operation = [&](const Operation&) {
+    SimulatedArchive archive = cluster.recover_copy("/saved");
+    const Contents files = get_contents(archive.get_tree("/saved"));
+    if (files != commits.back()) commits.push_back(files);
+    if (commits.size() > 1)
+      EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kPrevious), commits.end()[-2]);
+    return Status();
+  }});
+  cluster.run_call(make_store_directory(cluster.get_survivor(), "/state/step"));
+  for (const char generation : {'1', '2'}) {
+    for (const char* name : {"model", "step/optimizer"}) {
+      cluster.save_file(name, std::string(100, generation));
+      cluster.get_simulation().run_for(3s);
+    }
+  }
+  for (const char* path : {"/state/step/optimizer", "/state/step"})
+    cluster.run_call(remove_store_entry(cluster.get_survivor(), path));
+  cluster.get_simulation().run_for(3s);
+  cluster.get_archive().set_faults({});
+  EXPECT_EQ(commits.size(), 6U);
+  EXPECT_TRUE(check_success(cluster.finish_job()));
+  EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/.mayfly-checkpoint/previous"));
 }
 
 TEST(KeptCommitTest, SelectionSurvivesAKillAtAnyCallAndCanBeUndone) {
