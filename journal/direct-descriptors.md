@@ -55,7 +55,8 @@ nothing. The file has 64 KiB.
 
 An open sends no further request. A mapping sends four or five more to its own daemon in the cached mode, one more in the direct mode, and
 none to another node. In the cached mode, a `read` of a range that a writable mapping has touched now waits for the writeback of the
-file, and a `write` there drops its pages. That was not measured.
+file, and a `write` there drops its pages. A store and a `pread` of its page take 2.2 ms instead of 0.13 ms, and a `read` of 8 KiB
+of clean mapped pages 0.25 ms instead of 0.05 ms.
 
 ## Wrong guesses
 

@@ -72,11 +72,23 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
     co_return co_await get_attributes(file);
   }
 
-  Task<std::vector<PageReference>> reference_pages(FileRange /*range*/) override { co_return {}; }
+  Task<std::vector<PageReference>> reference_pages(FileRange range) override {
+    std::vector<PageReference> references;
+    for (uint64_t offset = range.begin; can_reference_pages && offset < range.end;
+         offset += get_page_size()) {
+      references.push_back(referenced_pages.size());
+      referenced_pages.push_back(pages.at(offset));
+    }
+    co_return references;
+  }
 
   Task<Result<std::vector<Page>>> read_referenced_pages(
       std::span<const PageReference> references) override {
-    co_return std::vector<Page>(references.size());
+    read_reference_count += references.size();
+    std::vector<Page> contents;
+    for (const PageReference reference : references)
+      contents.push_back(referenced_pages.at(reference));
+    co_return contents;
   }
 
   void release_pages(PageReference /*end*/) override {}
@@ -89,6 +101,9 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
   uint32_t mode = 0;
   bool is_writing = false;  ///< Continuous writes make it ignore all loads.
   bool is_mapped = true;
+  bool can_reference_pages = false;
+  std::vector<Page> referenced_pages;
+  size_t read_reference_count = 0;
   size_t ignored_load_count = 0;
   Duration truncation_delay = {};  ///< Between the steps of a load.
   Duration inode_lock_delay = {};

@@ -81,6 +81,19 @@ TEST_F(PageCacheTest, OpenReturnsTheErrorOfALoadThatSendsNoRequest) {
             ENOTCONN);
 }
 
+TEST_F(PageCacheTest, WritebackForAReadRecoversOnlyItsRange) {
+  kernel.can_reference_pages = true;
+  map_pages(4);
+  for (auto& [offset, page] : kernel.pages)
+    local.run_task(cache.write_back_pages(open_files.back(), offset, page));
+  kernel.referenced_pages[1][0] = std::byte{'x'};  // A transfer into a dropped page.
+  kernel.pages.erase(page_size);
+  EXPECT_TRUE(local.run_task(cache.write_back_range({id, page_size, page_size + 1})));
+  EXPECT_EQ(kernel.read_reference_count, 1);
+  const auto data = local.run_task(local_files.read_file(open_files.back().handle, page_size, 1));
+  EXPECT_EQ(copy_page(*data, page_size)[0], std::byte{'x'});
+}
+
 TEST_F(PageCacheTest, OpenExtendsTheSizeOfAnOlderLookup) {
   kernel.size = 1;
   open_file(false);

@@ -76,8 +76,8 @@ class MappedPages {
 
   WrittenPages& get_written_pages() { return written_pages_; }
 
-  /// Recovers the dropped pages of `file`, and returns the outcome since the previous call.
-  Task<Recovery> recover_file(FileId file);
+  /// Recovers the dropped pages in `range`, and returns its file's outcome since the previous call.
+  Task<Recovery> recover_range(FileRange range);
 
   /// Precedes a write of `range`, which no earlier transfer into a dropped page may overwrite.
   Task<> supersede_range(FileRange range);

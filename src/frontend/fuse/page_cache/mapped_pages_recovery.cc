@@ -4,12 +4,12 @@
 
 namespace mayfly {
 
-Task<MappedPages::Recovery> MappedPages::recover_file(FileId file) {
-  const std::shared_ptr<MappedFile> mapped = find_file(file);
+Task<MappedPages::Recovery> MappedPages::recover_range(FileRange range) {
+  const std::shared_ptr<MappedFile> mapped = find_file(range.file);
   if (!mapped) co_return Recovery();
-  if (mappable_files_.contains(file)) {
+  if (mappable_files_.contains(range.file)) {
     const Credit credit = co_await mapped->transfers.acquire(1);
-    co_await recover_pages(*mapped, {file, 0, kMaxFileSize}, /*is_replaced_only=*/false);
+    co_await recover_pages(*mapped, range, /*is_replaced_only=*/false);
   }
   co_return std::exchange(mapped->recovery, {});
 }

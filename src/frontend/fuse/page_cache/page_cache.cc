@@ -220,8 +220,9 @@ Task<> PageCache::write_back_pages(KernelFile file, uint64_t offset, std::span<s
   executor_.spawn(discard_status(invalidate_range({file.id, offset, offset + bytes.size()})));
 }
 
-Task<> PageCache::recover_dropped_pages(FileId file) {
-  const MappedPages::Recovery recovery = co_await mapped_pages_.recover_file(file);
+Task<> PageCache::recover_dropped_pages(FileId file, ByteRange range) {
+  const MappedPages::Recovery recovery =
+      co_await mapped_pages_.recover_range({file, range.begin, range.end});
   const FilePointer cached = find_file(file);
   if (cached && !recovery.status) record_writeback_error(*cached, recovery.status.get_error());
   for (const uint64_t offset : recovery.stale_offsets) {
@@ -255,16 +256,16 @@ Task<bool> PageCache::needs_revalidation_after_read(FileId file, uint64_t end) {
 
 Task<Status> PageCache::write_back_range(FileRange range) {
   if (!mapped_pages_.has_pages(range)) co_return {};
-  co_return co_await write_back_file(range.file);
+  co_return co_await write_back_file(range.file, {range.begin, range.end});
 }
 
-Task<Status> PageCache::write_back_file(FileId file) {
+Task<Status> PageCache::write_back_file(FileId file, ByteRange recovered_range) {
   if (!may_be_mapped(file)) co_return {};
   const FilePointer cached = files_.at(file);
   ++cached->write_back_count;
   const Status status = co_await descriptors_.write_back_pages(file);
   --cached->write_back_count;
-  co_await recover_dropped_pages(file);
+  co_await recover_dropped_pages(file, recovered_range);
   co_return status;
 }
 

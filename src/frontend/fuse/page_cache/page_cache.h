@@ -89,8 +89,9 @@ class PageCache {
   Task<> write_back_pages(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
 
   /// Stores the bytes that transfers have put into dropped pages of `file`, and makes its mappings
-  /// show them. A failure counts as that of a writeback.
-  Task<> recover_dropped_pages(FileId file);
+  /// show them. It compares each recently written page in `range`. A failure counts as that of a
+  /// writeback.
+  Task<> recover_dropped_pages(FileId file, ByteRange range = {0, kMaxFileSize});
 
   /// Records a failed writeback if the kernel has omitted a store beyond its size from the last
   /// one. The caller of the request holds the inode lock, so no `write` has put bytes there.
@@ -114,8 +115,8 @@ class PageCache {
   Task<Status> write_back_range(FileRange range);
 
   /// Returns once the stores into mappings of `file` are in the store. See
-  /// `KernelDescriptors::write_back_pages`.
-  Task<Status> write_back_file(FileId file);
+  /// `KernelDescriptors::write_back_pages`. Dropped pages count only in `recovered_range`.
+  Task<Status> write_back_file(FileId file, ByteRange recovered_range = {0, kMaxFileSize});
 
   /// As `write_back_file`, for a SETATTR that is no truncate.
   Task<Status> write_back_locked_file(FileId file);
