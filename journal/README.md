@@ -20,6 +20,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Client
 
 - [A sanitized program with its own default options does not start if the job replaces `ASAN_OPTIONS`](bugs/client-asan-link-order.md)
+- [Before Linux 6.6, a shared mapping that the preload library cannot serve gives `ENODEV`](bugs/client-bypassed-mmap-gives-enodev.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
@@ -257,6 +258,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Direct system calls on a placeholder answered wrongly](bugs/client-direct-system-calls.md)
 - [A wait for `flock` on a directory failed with `EINTR` after a stop](bugs/client-directory-lock-interrupted.md)
 - [Another thread's `write` failed with `EBADF` during `dup2`](bugs/client-dup2-not-atomic.md)
+- [Before Linux 6.6, a preloaded process with tcmalloc could not map a file](bugs/client-earlier-mmap-gives-enodev.md)
 - [A checkpoint that was only opened with `O_TRUNC` counted as closed](bugs/client-emptied-checkpoint-committed.md)
 - [A preloaded `read` that failed in part returned a short count, and no call reported the error](bugs/client-failed-read-returns-short-count.md)
 - [An `fallocate` gave a killed writer's file its name](bugs/client-fallocate-clears-killed-writer.md)
@@ -465,6 +467,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
 - [The same `rename` of a directory succeeds on several nodes while a process polls the new name](bugs/mount-polled-directory-rename-has-two-winners.md)
 - [A hole that was punched beyond the end erases another node's later write](bugs/mount-punched-hole-zeroes-later-write.md)
+- [In the cached mode, a preloaded `read` beside a writable mapping compared all recently written pages](bugs/mount-read-compares-all-written-pages.md)
 - [A `read` below the old size did not raise the kernel's size](bugs/mount-read-leaves-size-stale.md)
 - [A descriptor with `O_RDONLY | O_TRUNC` reads end of file below another node's write](bugs/mount-read-only-truncating-open.md)
 - [A `read` that overlaps an extension or a truncate returns zeros that nobody wrote](bugs/mount-read-returns-padding.md)

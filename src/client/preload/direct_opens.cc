@@ -2,6 +2,7 @@
 
 #include "client/library/mount_table.h"
 #include "client/library/user_memory.h"
+#include "client/preload/mapping_calls.h"
 #include "client/preload/reopen.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
@@ -14,12 +15,12 @@ int add_direct_open_flag(int directory, const char* path, int flags) {
   }
   const bool starts_in_store = path[0] == '/' ? client::has_mount_point_prefix(path)
                                               : client::identify_store_file(directory).has_value();
-  return starts_in_store ? flags | kDirectOpenFlag : flags;
+  return starts_in_store && is_mmap_intercepted() ? flags | kDirectOpenFlag : flags;
 }
 
 void finish_direct_open(int descriptor, int flags) {
   if (descriptor >= 0 && (flags & kDirectOpenFlag) == 0 && accepts_direct_open_flag(flags) &&
-      client::is_regular_store_file(descriptor)) {
+      client::is_regular_store_file(descriptor) && is_mmap_intercepted()) {
     replace_by_direct_descriptor(descriptor);
   }
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 // Makes the files that the process opens on a store bypass the page cache. These functions keep
-// errno, and need no `CallScope`.
+// errno, and need no `CallScope`. They change nothing unless `is_mmap_intercepted()`, because only
+// the library can share a mapping of such a file before Linux 6.6.
 
 namespace mayfly::preload {
 

@@ -22,6 +22,17 @@
 namespace mayfly::preload {
 namespace {
 
+/// The library fails a mapping of this invalid descriptor with an error that Linux does not use.
+constexpr int kProbeDescriptor = -0x4d46;
+constexpr int kProbeError = EALREADY;
+
+/// The definition that the program's calls reach first.
+constinit std::atomic<decltype(&::mmap)> first_mmap = nullptr;
+
+[[gnu::constructor]] void resolve_first_mmap() {
+  first_mmap = reinterpret_cast<decltype(&::mmap)>(::dlsym(RTLD_DEFAULT, "mmap"));
+}
+
 /// Returns `map_descriptor` for a descriptor that uses the page cache, if `descriptor` needs one.
 void* map_cached_descriptor(int descriptor, auto map_descriptor) {
   const int reopened = open_mapping_descriptor(descriptor);
@@ -44,6 +55,10 @@ bool is_fuse_descriptor(int descriptor) {
 /// `map_descriptor` makes the call of `request` with another descriptor.
 void* create_mapping(const MappingRequest& request, auto map_descriptor) {
   const int descriptor = request.descriptor;
+  if (descriptor == kProbeDescriptor) {
+    errno = kProbeError;
+    return MAP_FAILED;
+  }
   if ((request.flags & MAP_ANONYMOUS) != 0 || descriptor < 0) return map_descriptor(descriptor);
   const std::optional<client::InodeIdentity> file = client::identify_store_file(descriptor);
   if (!file || file->type != S_IFREG) {
@@ -68,6 +83,19 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
 }
 
 }  // namespace
+
+bool is_mmap_intercepted() {
+  static constinit std::atomic<bool> is_confirmed = false;
+  if (is_confirmed) return true;
+  const int saved_errno = errno;
+  if (first_mmap == nullptr) resolve_first_mmap();  // Another library's constructor opens a file.
+  // A sanitizer or profiler forwards the call, so the address alone does not tell.
+  const void* const result =
+      first_mmap.load()(nullptr, 1, PROT_READ, MAP_SHARED, kProbeDescriptor, 0);
+  if (result == MAP_FAILED && errno == kProbeError) is_confirmed = true;
+  errno = saved_errno;
+  return is_confirmed;
+}
 
 long map_with_system_call(const MappingRequest& request) {
   return std::bit_cast<long>(create_mapping(request, [&](long descriptor) {

@@ -14,6 +14,10 @@ struct MappingRequest {
   off_t offset = 0;
 };
 
+/// Returns false if an earlier definition of `mmap` makes the system call itself, as that of
+/// tcmalloc does. It keeps errno.
+bool is_mmap_intercepted();
+
 /// Serves `syscall(SYS_mmap, ...)`, with which UCX replaces libc's function.
 long map_with_system_call(const MappingRequest& request);
 

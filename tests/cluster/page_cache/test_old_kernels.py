@@ -32,7 +32,8 @@ PAGE_CACHE_TESTS = {
 VISIBILITY_TESTS = {
     "page_cache/test_shared_extensions.py": ["write_has_added", "holder_of_the_inode_lock"],
     "preload/test_direct_descriptors.py": ["bypasses_the_page_cache and fopen_truncate",
-                                           "keep_fcntl_locks", "after_the_mapping_ends"],
+                                           "keep_fcntl_locks", "after_the_mapping_ends",
+                                           "handle_of_libc"],
     "s3/test_s3_mappings.py": ["get_has_the_stores"],
     "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
     "page_cache/test_mapping_updates.py": ["msync_fails_for_a_store", "msync_of_a_header"],

@@ -5,13 +5,15 @@ import errno
 import fcntl
 import mmap
 import os
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
 from support.client import Client
-from support.posix import CACHED_MODE, MIB, expect_errno, map_beyond_end, open_descriptor
+from support.posix import (CACHED_MODE, KERNEL_VERSION, MIB, expect_errno, map_beyond_end,
+                           open_descriptor)
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -99,6 +101,39 @@ def test_flags_are_those_of_a_plain_open(client, directories, paths, tmp_path):
             for command in (fcntl.F_GETFL, fcntl.F_GETFD):
                 assert (client.call(fcntl.fcntl, descriptor, command)
                         == fcntl.fcntl(plain_descriptor, command))
+
+
+def map_through_symbol(library_name, path):
+    """Returns whether the descriptor is direct, and its bytes in a mapping from `library_name`."""
+    descriptor = os.open(path, os.O_RDONLY)
+    library = ctypes.CDLL(library_name, use_errno=True)
+    library.mmap.restype = ctypes.c_ssize_t
+    arguments = [0, 4, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0]
+    address = library.mmap(*map(ctypes.c_long, arguments))
+    if address == -1:
+        raise OSError(ctypes.get_errno(), "mmap")
+    flags = ctypes.CDLL("libc.so.6").fcntl(descriptor, fcntl.F_GETFL)
+    return bool(flags & os.O_ASYNC), ctypes.string_at(address, 4)
+
+
+@pytest.mark.parametrize("forwards_call", [False, True], ids=["bypassing", "forwarding"])
+def test_open_is_direct_only_if_mmap_is_intercepted(directories, paths, tmp_path, forwards_call):
+    library = tmp_path / "earlier_mmap.so"
+    subprocess.run(["clang-19", "-shared", "-fPIC", f"-DFORWARDS_CALL={forwards_call:d}", "-o",
+                    library, Path(__file__).with_name("earlier_mmap.c")], check=True)
+    paths[0].write_bytes(b"data")
+    (tmp_path / "link").symlink_to(paths[0])
+    with Client(directories[0], ["env", f"LD_PRELOAD={library}", *PRELOAD_PREFIX]) as client:
+        assert client.call(map_through_symbol, None, "file") == (forwards_call, b"data")
+        is_direct, data = client.call(map_through_symbol, None, tmp_path / "link")
+        assert data == b"data" and (forwards_call or not is_direct)
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 6), strict=True, raises=OSError,
+                   reason="the library does not see this call, and the descriptor is direct")
+def test_mmap_from_the_handle_of_libc_succeeds(client, paths):
+    paths[0].write_bytes(b"data")
+    assert client.call(map_through_symbol, "libc.so.6", "file")[1] == b"data"
 
 
 def is_locked(path, lock_file):
