@@ -76,6 +76,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [Open MPI's session directory can remain in `/tmp`](bugs/operation-open-mpi-session-remains.md)
+- [A step that outlives the store is not checked for lost nodes, and runs no epilog](bugs/operation-step-outlives-its-epilog.md)
+- [Every step waits for a probe of a silently dead node that has no daemon](bugs/operation-step-probes-unused-node.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
 - [A worker without the preload library that Mayfly's `srun` does not start writes to the local disk of an unguarded host](bugs/operation-unwrapped-worker-writes-local-disk.md)
 
@@ -556,6 +558,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A node that was paused during restarts never learned of them](bugs/operation-missed-restart.md)
 - [With `--launcher mpi` under Slurm, the daemons' step blocked the job's own `srun`](bugs/operation-mpi-step-blocks-workers.md)
 - [With the mpi launcher, one host's crash deleted the whole store](bugs/operation-mpirun-abort-ends-store.md)
+- [A script that lowered `SLURM_JOB_NUM_NODES` started tasks on an unguarded host](bugs/operation-node-count-variable-disables-host-check.md)
 - [With `--launcher mpi` under Slurm's `proctrack/cgroup`, one node's death ended all daemons](bugs/operation-node-death-ends-mpi-step.md)
 - [A `mayfly run` whose store had ended tore down the next job's store](bugs/operation-old-run-tears-down-next-store.md)
 - [Open descriptors pushed a daemon's resident memory beyond `--memory`](bugs/operation-open-descriptors-exceed-memory.md)
@@ -577,7 +580,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly run` and `down` exited with 0 although a paused node kept its daemon, mount and data](bugs/operation-run-succeeds-without-teardown.md)
 - [The daemons ended a job whose launching host was silent for `--silence-timeout` while its workers computed](bugs/operation-silent-host-ends-computing-job.md)
 - [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
+- [A step with over 1,000 arguments lost exported functions, and did not find a program in its directory](bugs/operation-srun-long-command-loses-environment.md)
 - [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
+- [A step with a closed standard stream or a reset `PATH` failed in the wrapper of `srun`](bugs/operation-srun-wrapper-fails-healthy-steps.md)
 - [Bring-up refused `ulimit -v` and `-d` under which the job had worked](bugs/operation-stack-limit-refuses-working-job.md)
 - [A step that had lost a node exited with 0, so the job succeeded without that node's results](bugs/operation-step-that-lost-a-node-succeeds.md)
 - [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)

@@ -12,6 +12,7 @@
 #include "daemon/slurm_client.h"
 #include "daemon/srun_link.h"
 #include "daemon/system.h"
+#include "launcher/slurm_client_path.h"
 #include "launcher/srun_options.h"
 
 namespace mayfly {
@@ -40,24 +41,20 @@ constexpr size_t kMaxPackedArgumentBytes = 32 * kKiB;
 /// A restart of slurmctld must not fail a step. A step that cannot be checked for longer does fail.
 constexpr Duration kControllerTimeout = 10min;
 
-/// Returns an equivalent of `command` with few arguments.
+/// Like slurmstepd, this looks for the program in the working directory after PATH.
+constexpr const char* kUnpackScript = R"(eval "set -- $*"
+if ! type -P -- "$1" > /dev/null && [ -x "./$1" ]; then set -- "./$1" "${@:2}"; fi
+exec -- "$@")";
+
+/// Returns an equivalent of `command` with few arguments. dash would drop exported functions, and
+/// variables whose names are not identifiers. With -p, bash reads no BASH_ENV.
 CommandLine pack_arguments(const CommandLine& command) {
-  CommandLine packed = {"/bin/sh", "-c", R"(eval "exec $*")", "sh", ""};
+  CommandLine packed = {"/bin/bash", "--norc", "-p", "-c", kUnpackScript, "bash", ""};
   for (const std::string& word : command) {
     if (packed.back().size() + word.size() > kMaxPackedArgumentBytes) packed.emplace_back();
     packed.back() += fmt::format(" '{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
   }
   return packed;
-}
-
-/// The step's environment may have any PATH.
-void add_slurm_clients_to_path() {
-  std::error_code error;
-  const std::filesystem::path srun =
-      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", ::getppid()), error);
-  const std::string path =
-      fmt::format("{}:/usr/bin:/bin:{}", get_variable("PATH"), srun.parent_path().string());
-  ::setenv("PATH", path.c_str(), 1);
 }
 
 template <typename Query>
@@ -82,11 +79,15 @@ Status check_step_nodes() {
   return make_error(EHOSTDOWN, "its tasks on {} may not have finished", fmt::join(lost_nodes, ","));
 }
 
-int run_replaced_script(const Script& script, CommandLine command) {
+std::string find_replaced_script(const Script& script) {
   std::string program = get_variable(script.replaced_variable);
   if (program.empty()) {
     if (const Result<std::string> value = query_slurm_setting(script.setting)) program = *value;
   }
+  return program;
+}
+
+int run_replaced_script(const std::string& program, CommandLine command) {
   // As in srun, this skips "none" and an unset "(null)".
   if (::access(program.c_str(), R_OK | X_OK) != 0) return EXIT_SUCCESS;
   command.insert(command.begin(), std::filesystem::absolute(program));
@@ -96,9 +97,16 @@ int run_replaced_script(const Script& script, CommandLine command) {
 
 int run_script(const Script& script, Status (*handle_nodes)(), const CommandLine& command) {
   const pid_t srun = ::getppid();
-  add_slurm_clients_to_path();
-  const Status status = handle_nodes();
-  const int exit_code = run_replaced_script(script, command);
+  Status status;
+  std::string program;
+  {
+    std::error_code error;
+    const ScopedSlurmClientPath path(
+        std::filesystem::read_symlink(fmt::format("/proc/{}/exe", srun), error));
+    status = handle_nodes();
+    program = find_replaced_script(script);
+  }
+  const int exit_code = run_replaced_script(program, command);
   if (!status && ::getppid() == srun) {
     ::dprintf(STDERR_FILENO, "mayfly: the step fails: %s\n",
               status.get_error().to_string().c_str());

@@ -1,5 +1,6 @@
 #include "launcher/srun_wrapper.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "daemon/srun_link.h"
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
+#include "launcher/slurm_client_path.h"
 #include "launcher/srun_options.h"
 #include "launcher/srun_scripts.h"
 #include "launcher/unguarded_hosts.h"
@@ -32,6 +34,13 @@ Result<std::string> find_real_srun() {
     if (::access(path.c_str(), X_OK) == 0) return std::filesystem::absolute(path).string();
   }
   return Error{ENOENT, "srun is not on PATH"};
+}
+
+/// Otherwise a file of the wrapper would get the descriptor, and with it the tasks' output.
+void open_closed_standard_streams() {
+  for (int stream = STDIN_FILENO; stream <= STDERR_FILENO; ++stream) {
+    if (::fcntl(stream, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
+  }
 }
 
 class SrunRewriter {
@@ -161,7 +170,9 @@ void enable_srun_wrapper(const std::filesystem::path& state_directory) {
 }
 
 Result<CommandLine> rewrite_srun_command(CommandLine arguments) {
+  open_closed_standard_streams();
   ASSIGN_OR_RETURN(const std::string srun, find_real_srun());
+  const ScopedSlurmClientPath path(srun);
   ::setenv(preload::kSrunCheckedVariable, "1", 1);
   const std::filesystem::path state_directory = get_variable("MAYFLY_STATE_DIR");
   if (const Result<StoreAccess> store = load_store(state_directory)) {

@@ -30,12 +30,11 @@ bool is_check_enabled() {
              "SLURM_JOB_ID=" + get_variable("SLURM_JOB_ID");
 }
 
-std::set<std::string> find_hosts_with_supervisor(const StoreAccess& store) {
-  NodeTable nodes = store.get_current_nodes();
+std::set<std::string> find_hosts_with_supervisor(NodeTable nodes, const Secret& secret) {
   std::erase_if(nodes, std::mem_fn(&NodeDescription::is_excluded));
   std::vector<Address> addresses;
   for (const NodeDescription& node : nodes) addresses.push_back(node.supervisor);
-  const auto replies = call_servers(addresses, store.secret, GetSignalCount{}, kSupervisorTimeouts);
+  const auto replies = call_servers(addresses, secret, GetSignalCount{}, kSupervisorTimeouts);
   std::set<std::string> hosts;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (replies[index] || !is_process_gone(replies[index].get_error()))
@@ -64,8 +63,16 @@ Result<std::string> run_probe_step(const std::string& srun, const StepNodes& nod
 /// Returns Slurm's names of the job's nodes that have neither a supervisor nor a blocked path.
 Result<std::vector<std::string>> find_unguarded_hosts(const std::string& srun,
                                                       const StoreAccess& store) {
-  const std::set<std::string> guarded_hosts = find_hosts_with_supervisor(store);
-  if (guarded_hosts.size() >= get_initial_node_count()) return std::vector<std::string>();
+  const NodeTable store_nodes = store.get_current_nodes();
+  const std::set<std::string> guarded_hosts = find_hosts_with_supervisor(store_nodes, store.secret);
+  // A script may have lowered or unset the variable with the job's node count.
+  const auto is_guarded = [&](const NodeDescription& node) {
+    return guarded_hosts.contains(remove_domain(node.host_name));
+  };
+  if (guarded_hosts.size() >= get_initial_node_count() &&
+      std::ranges::all_of(store_nodes, is_guarded)) {
+    return std::vector<std::string>();
+  }
   ASSIGN_OR_RETURN(std::vector<std::string> names, query_node_names());
   StepNodes nodes;
   std::erase_if(names, [&](const std::string& name) {

@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.expected_failures import require_success
+
 RUN = "exec mayfly run --interface eth0 --memory 128M --disk 0"
 WAITING_TASK = """echo started
     until [ -e proceed ] || [ "$SLURMD_NODENAME" != "$1" -a "$1" != all ]; do sleep 0.1; done"""
@@ -68,3 +70,67 @@ def test_steps_of_heterogeneous_jobs_and_arrays_run_unless_a_host_is_unguarded(s
                             (["--nodes=2", "--array=7"], "srun --overlap true")]:
         job = slurm.submit_job(*arguments, script=f"{RUN} --no-preload -- {step}")
         assert job.wait_for_end() == "COMPLETED"
+
+
+def run_steps(slurm, script, options=""):
+    """Runs the bash `script` as COMMAND on all nodes, and returns the job's lines of output."""
+    (slurm.shared_directory / "steps").write_text(script)
+    job = slurm.submit_job(f"--nodes={len(slurm.node_names)}",
+                           script=f"{RUN} {options} -- bash steps")
+    job.wait_for_end()
+    return set(job.read_output().splitlines())
+
+
+def test_steps_run_with_closed_streams_and_any_path_beside_a_node_without_a_daemon(start_slurm):
+    lines = run_steps(start_slurm(3), """
+        srun -N1 -n1 echo several words >&-; echo stdout status $?
+        srun -N1 -n1 sh -c 'echo several words >&2' 2>&-; echo stderr status $?
+        PATH=/absent /usr/bin/srun -N1 -n1 /usr/bin/printenv PATH""", "--nodes 2")
+    assert {"stdout status 0", "stderr status 0", "/absent"} <= lines
+
+
+def test_step_with_many_arguments_keeps_its_environment_and_program_lookup(start_slurm):
+    slurm = start_slurm(2)
+    write_script(slurm.shared_directory / "program", "local")
+    lines = run_steps(slurm, """
+        count_arguments() { echo "$# arguments"; }; export -f count_arguments
+        env a.b=dotted srun -N1 -n1 bash -c 'printenv a.b; count_arguments "$@"' bash $(seq 2000)
+        srun -N1 -n1 program $(seq 2000) | cut -c 1-15""")
+    assert {"dotted", "2000 arguments", "local script: 1"} <= lines
+
+
+def test_unguarded_host_is_refused_whatever_the_node_count_variable_says(start_slurm):
+    slurm = start_slurm(3)
+    slurm.run_as_user("touch", "/tmp/state", node_name="node2")  # Prevents a daemon and a block.
+    lines = run_steps(slurm, "SLURM_JOB_NUM_NODES=2 srun -N1 -n1 -w node2 true; echo status $?",
+                      "--no-preload --min-nodes 2 --state-dir /tmp/state --mount /tmp/mount")
+    assert "status 125" in lines
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="the teardown removes the link that srun runs as its epilog")
+def test_step_that_outlives_the_store_runs_its_epilog(start_slurm):
+    with require_success():
+        slurm = start_slurm(2)
+        write_script(slurm.shared_directory / "epilog", "user")
+        (slurm.shared_directory / "task").write_text(
+            "touch started; until [ -e proceed ]; do sleep 0.1; done")
+        job = slurm.submit_job("--nodes=2", script="""
+            mayfly up --interface eth0 --memory 128M --disk 0 || exit
+            mayfly exec -- srun --overlap -N1 -n1 --epilog=./epilog sh task &
+            until [ -e started ]; do sleep 0.1; done
+            mayfly down; touch proceed; wait $!""")
+        assert job.wait_for_end() == "COMPLETED"
+    assert "user script: sh task" in job.read_output()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="the wrapper probes every node without a daemon before each step")
+def test_step_does_not_probe_a_node_that_it_cannot_use(start_slurm):
+    with require_success():
+        lines = run_steps(start_slurm(3), """
+            first=$(srun -N1 -n1 -w node1 printenv SLURM_STEP_ID)
+            second=$(srun -N1 -n1 -w node1 printenv SLURM_STEP_ID)
+            echo probe count $((second - first - 1))""", "--nodes 2")
+        assert any(line.startswith("probe count") for line in lines)
+    assert "probe count 0" in lines
