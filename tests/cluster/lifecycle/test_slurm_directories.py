@@ -94,7 +94,7 @@ def test_tasks_run_in_their_directory_after_a_restart_of_the_batch_host_node(sta
     slurm = start_slurm(2)
     state, _ = run_script(slurm, f"""
         mkdir $MAYFLY_ROOT/results
-        address=$(mayfly status | awk '$1 == 1 {{print $(NF - 1)}}')
+        address=$(mayfly status | awk '$1 == 1 {{print $(NF - 2)}}')
         pkill -KILL -x mayfly-data
         until mayfly status | grep -q dead; do sleep 0.1; done
         until env -u LD_PRELOAD mayfly daemon {OPTIONS} --rank 0 --nodes 2 --mount /tmp/store \\
