@@ -103,3 +103,8 @@ The second round now consists of the shortest.
 A wrong guess: the sanitizers' suites were taken for a third of the cluster phase. The release suite is 13 times as long as their selection.
 
 The estimate for a whole run with an empty cache is 19 to 21 minutes, two thirds of it before the cluster tests.
+
+## The first whole run
+
+GCC's check of the one-definition rule failed: `ASSIGN_OR_RETURN` named its temporary with `__COUNTER__`, so a coroutine in a header had another
+frame type once two sources included their headers in different orders. It now uses `__LINE__`.

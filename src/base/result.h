@@ -111,6 +111,6 @@ using Status = Result<Empty>;
 
 /// As above; on success, move the value into `target`, which may be a declaration.
 #define ASSIGN_OR_RETURN(target, ...) \
-  MAYFLY_UNWRAP(return, MAYFLY_CONCAT(mayfly_result_, __COUNTER__), target, __VA_ARGS__)
+  MAYFLY_UNWRAP(return, MAYFLY_CONCAT(mayfly_result_, __LINE__), target, __VA_ARGS__)
 #define CO_ASSIGN_OR_RETURN(target, ...) \
-  MAYFLY_UNWRAP(co_return, MAYFLY_CONCAT(mayfly_result_, __COUNTER__), target, __VA_ARGS__)
+  MAYFLY_UNWRAP(co_return, MAYFLY_CONCAT(mayfly_result_, __LINE__), target, __VA_ARGS__)

@@ -28,7 +28,7 @@ enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket }
 enum class FileOrigin : uint8_t {
   kTruncated,    ///< It was created with O_TRUNC, imported, or truncated to 0.
   kExtended,     ///< The same, and appends have followed its first contents.
-  kExclusive,    ///< It was created with O_EXCL.
+  kExclusive,    ///< It was created with O_EXCL; see fs/api/file_origin.h.
   kUntruncated,  ///< It was created with neither flag.
   kAppended,     ///< An append wrote its first byte, before any truncate.
 };

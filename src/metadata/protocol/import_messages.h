@@ -1,6 +1,6 @@
 #pragma once
 
-// The requests of overlapped stage-in. docs/overlapped-stage-in.md describes the protocol.
+// The requests of overlapped stage-in. docs/staging-protocol.md describes the protocol.
 
 #include "metadata/imports/import_source.h"
 #include "metadata/protocol/messages.h"

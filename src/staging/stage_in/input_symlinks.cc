@@ -10,7 +10,7 @@ namespace mayfly::staging {
 namespace {
 
 /// An overlapped stage-in stores them with each pending directory.
-constexpr size_t kMaxCompleteTreeCount = 16;
+constexpr size_t kMaxInputTreeCount = 16;
 /// Every call of a job carries the list.
 constexpr size_t kMaxFileListBytes = 16 * kKiB;
 constexpr int kMaxSymlinkCount = 40;  ///< That of Linux, for the resolution of one path.
@@ -93,11 +93,17 @@ bool leads_to_staged_copy(Archive& archive, const InputLayout& layout, const std
       split_path((store_directory / target).lexically_normal().native());
   if (std::ranges::any_of(store_names, is_parent)) return false;
   const std::string store_path = fmt::to_string(fmt::join(store_names, "/"));
-  return std::ranges::any_of(layout.complete_trees, [&](const StagedTree& tree) {
+  return std::ranges::any_of(layout.input_trees, [&](const StagedTree& tree) {
     const std::string tree_path = tree.store_path.substr(1);
     if (!is_path_within(store_path, tree_path)) return false;
-    const Result<ArchiveAttributes> source = archive.get_attributes(
-        join_path(tree.archive_directory, strip_directory(store_path, tree_path)));
+    const std::string path(strip_directory(store_path, tree_path));
+    if (!tree.rules.empty()) {
+      const Result<bool> is_excluded =
+          leaves_staged_tree(archive, {.tree = tree}, {.rules = tree.rules}, "", path);
+      if (!is_excluded || *is_excluded) return false;
+    }
+    const Result<ArchiveAttributes> source =
+        archive.get_attributes(join_path(tree.archive_directory, path));
     return source && *source == file && source->inode == file.inode;
   });
 }
@@ -111,13 +117,17 @@ void assign_input_layouts(std::vector<Transfer>& transfers, const PathSelection*
     if (transfer.input_layout) continue;
     InputLayout layout{.tree = {transfer.archive_directory, transfer.store_path}};
     if (file_list != nullptr) layout.listed_paths = get_listed_paths(*file_list);
+    size_t rule_bytes = 0;
     for (const Transfer& input : transfers) {
       if (input.direction != Direction::kStageIn) continue;
       layout.has_shared_destination |=
           &input != &transfer && are_paths_nested(input.store_path, transfer.store_path);
-      if (input.filter.rules.empty() && file_list == nullptr &&
-          layout.complete_trees.size() < kMaxCompleteTreeCount)
-        layout.complete_trees.push_back({input.archive_directory, input.store_path});
+      for (const PathFilter::Rule& rule : input.filter.rules)
+        rule_bytes += rule.pattern.size() + sizeof(uint64_t);
+      const bool do_rules_fit = input.filter.rules.empty() || rule_bytes <= kMaxFileListBytes;
+      if (do_rules_fit && file_list == nullptr && layout.input_trees.size() < kMaxInputTreeCount)
+        layout.input_trees.push_back(
+            {input.archive_directory, input.store_path, input.filter.rules});
     }
     transfer.input_layout = std::move(layout);
   }
@@ -129,7 +139,7 @@ void assign_job_input_layouts(std::vector<Transfer>& stage_ins,
   for (Transfer& stage_in : stage_ins) {
     for (const Transfer& stage_out : stage_outs) {
       if (!stage_in.input_layout || !stage_out.is_checkpoint) continue;
-      stage_in.input_layout->complete_trees.push_back(
+      stage_in.input_layout->input_trees.push_back(
           {stage_out.archive_directory, stage_out.store_path});
     }
   }

@@ -23,12 +23,13 @@ struct StagedInput {
 struct StagedTree {
   std::string archive_directory;
   std::string store_path;
+  std::vector<PathFilter::Rule> rules;
 };
 
 /// What a stage-in needs to know to keep its symlinks valid. See staging/stage_in/input_symlinks.h.
 struct InputLayout {
   StagedTree tree;
-  std::vector<StagedTree> complete_trees;  ///< The command's stage-ins that have no filter rules.
+  std::vector<StagedTree> input_trees;  ///< The command's stage-ins, without a file list.
   bool has_shared_destination = false;  ///< Another stage-in may supply what the filter excludes.
   /// Those of `--files-from`. Empty if they are too many, so that no path counts as copied.
   std::optional<std::vector<std::string>> listed_paths;

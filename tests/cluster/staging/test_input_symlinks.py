@@ -139,10 +139,11 @@ def test_symlink_to_a_checkpoint_leads_to_the_store(store, archive, staging_mode
         assert words == [attempt]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a stage-in does not know the filter rules of another one")
 def test_symlink_into_a_filtered_tree_leads_to_the_store(store, archive):
-    create_symlinks(archive, {"raw/link": "../detector/frames"})
-    run_in_store(store, "echo changed > raw/link", "--stage-in", archive / "raw", "/raw",
-                 "--stage-in", archive / "detector", "/detector", "--exclude", "*.bak")
+    (archive / "detector/old.bak").write_text("excluded")
+    create_symlinks(archive, {"raw/link": "../detector/frames", "raw/old": "../detector/old.bak"})
+    words = run_in_store(store, "echo changed > raw/link; cat detector/frames raw/old",
+                         "--stage-in", archive / "raw", "/raw",
+                         "--stage-in", archive / "detector", "/detector", "--exclude", "*.bak")
+    assert words == ["changed", "excluded"]
     assert (archive / "detector/frames").read_text() == "frames\n"
