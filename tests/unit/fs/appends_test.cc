@@ -227,6 +227,13 @@ TEST(AppendTest, AppendsOfOneCallAreAdjacent) {
   EXPECT_EQ(run_with_bug("append_turn_ignored", scenario).second, "1111221111");
 }
 
+TEST(AppendTest, CallWhoseEndIsNeverFoundDoesNotBlockOtherAppends) {
+  SplitCall log;
+  log.append_on_observer().get();
+  EXPECT_EQ(log.read_records(), "111122");
+  EXPECT_EQ(log.end_request_count, 1);
+}
+
 TEST(AppendTest, TurnEndsWithTheLastAppendOfItsCallOrWithItsNode) {
   for (const bool is_crash : {false, true}) {
     SplitCall log;

@@ -1,0 +1,13 @@
+# Appends of two nodes deadlocked beside readers, and gave `EIO` after `--io-timeout`
+
+State: fixed
+
+- **Found by:** CI and an independent tester (a model), once each, before any release had append turns.
+- **Symptom:** `test_differential_concurrent.py` hung for 60 s in concurrent appends of two nodes.
+- **Cause:** Reasoned, since neither run was traced. A node finds the end of its call under the kernel's inode lock. The lock's owner can wait for a
+  page whose READ waits for all writes in flight, and the other node's append counts as in flight while it waits for the turn.
+- **Fix:** A recalled turn is given up after 5 s, as in an eviction. If the call does continue after another node's append, it gets `EIO`, so
+  no result depends on the timeout. The cycle now costs a stall of 5 s.
+- **Test:** `AppendTest.CallWhoseEndIsNeverFoundDoesNotBlockOtherAppends`.
+- **Cost:** None without that stall.
+- **Not built:** Not counting an append as in flight before it has its range. That would remove the stall, but changes what the reads of holes rely on.
