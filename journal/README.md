@@ -90,7 +90,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Stage-out changes the mode of an existing sticky directory that the user cannot mark with the setuid bit](bugs/staging-foreign-sticky-directory-changes-mode.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
-- [A symlink into a stage-in with patterns leads to the archive](bugs/staging-symlink-into-filtered-input.md)
 
 ## Fixed bugs
 
@@ -417,6 +416,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A mapped read hung and raised `SIGBUS` beside another node's writes and truncates](bugs/mount-announced-page-stalls-beside-truncate.md)
 - [A mapped store into a growing file zeroed other nodes' acknowledged writes](bugs/mount-announced-page-zeroes-writes.md)
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
+- [Appends of two nodes deadlocked beside readers, and gave `EIO` after `--io-timeout`](bugs/mount-append-turn-deadlocks.md)
 - [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
@@ -724,6 +724,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The survivor of two nodes could not stage out after the death of a coordinator](bugs/staging-survivor-keeps-orphaned-copies.md)
 - [The last node refused a stage-out into the input's directory](bugs/staging-survivor-refuses-stage-out-beside-input.md)
 - [On a first start, an input symlink to the checkpoint leads to the archive](bugs/staging-symlink-bypasses-checkpoint.md)
+- [A symlink into a stage-in with patterns leads to the archive](bugs/staging-symlink-into-filtered-input.md)
 - [An unreadable result counted as overwritten by one in another case](bugs/staging-unreadable-result-counts-as-conflict.md)
 - [`recover` brings back what a dead node had saved, while some result is open or cannot be saved](bugs/staging-unsaved-result-keeps-deleted-files.md)
 - [A virtual dataset that names the mount reads as zeros in the archive](bugs/staging-virtual-dataset-names-mount.md)
