@@ -417,6 +417,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A mapped store into a growing file zeroed other nodes' acknowledged writes](bugs/mount-announced-page-zeroes-writes.md)
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
 - [Appends of two nodes deadlocked beside readers, and gave `EIO` after `--io-timeout`](bugs/mount-append-turn-deadlocks.md)
+- [An append of 256 bytes or more gave `EIO`, although it was stored, while another node truncated the file](bugs/mount-append-fails-beside-truncate.md)
 - [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
@@ -498,6 +499,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
 - [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
 - [`link` gives `ENOENT` while another node appends to the file](bugs/mount-size-update-lowers-link-count.md)
+- [After a pause, a split append was torn without an error](bugs/mount-split-append-is-torn-silently.md)
 - [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
 - [SQLite in WAL mode loses most committed rows when three nodes use short connections](bugs/mount-sqlite-wal-loses-commits.md)
 - [After a pause in a store of two, a new `open` misses the other node's closed write](bugs/mount-stale-pages-after-pause.md)

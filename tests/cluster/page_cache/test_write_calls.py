@@ -4,14 +4,17 @@ import ctypes
 import errno
 import fcntl
 import mmap
+import multiprocessing
 import os
+import signal
+import time
 
 import pytest
 
 from support.client import Client
 from support.posix import (KERNEL_VERSION, MIB, RWF_NOAPPEND, expect_errno, make_unreadable,
-                           map_file, open_descriptor, run_in_parallel, run_io_uring_operation,
-                           transfer_asynchronously, transfer_with_io_uring)
+                           map_file, open_descriptor, repeat_in_background, run_in_parallel,
+                           run_io_uring_operation, transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -58,12 +61,60 @@ def test_rwf_append_follows_another_nodes_truncate_and_close(paths, size):
     assert paths[2].read_bytes() == b"header,".ljust(size, b"\0")[:size] + b"second"
 
 
-def test_rwf_append_follows_another_nodes_truncate(paths):
+@pytest.mark.parametrize("header, size", [(b"header,", 0), (b"header,", 20), (b"", 20)])
+def test_rwf_append_follows_another_nodes_truncate(paths, header, size):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
-        os.write(writer, b"header,")
-        os.truncate(paths[1], 0)
+        os.write(writer, header)
+        os.truncate(paths[1], size)
         os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
-    assert paths[2].read_bytes() == b"second"
+    assert paths[2].read_bytes() == header.ljust(size, b"\0")[:size] + b"second"
+
+
+def test_appends_succeed_during_another_nodes_truncates(paths):
+    record = b"a" * 999 + b"\n"
+
+    def append_record():
+        assert os.write(writer, record) == len(record)
+
+    # Only a node with a readable descriptor gets the size of each truncate.
+    with open_descriptor(paths[0], os.O_RDWR | os.O_APPEND | os.O_CREAT) as writer:
+        with repeat_in_background(append_record):
+            for _ in range(100):
+                time.sleep(0.005)
+                os.truncate(paths[1], 0)
+    assert paths[2].read_bytes().replace(record, b"") == b""
+
+
+@pytest.mark.parametrize("change", ["write", "truncate"])
+def test_split_append_is_short_after_a_change_between_its_requests(paths, start_store, change):
+    """The second request waits for a page fault, until another node has changed the size."""
+    first_part = b"a" * 256
+
+    def append_buffers():
+        writer = os.open(paths[0], os.O_RDWR | os.O_APPEND)
+        count = os.writev(writer, [b"a"] * len(first_part) + [mapping])
+        os._exit(count - len(first_part))
+
+    buffer_store = start_store()
+    (buffer_store.mounts[1] / "buffer").write_bytes(b"z")
+    paths[0].touch()
+    # `resume_node` starts a process, which would close the mapping's descriptor on the paused node.
+    daemon_id = buffer_store.get_node(0)["pid"]
+    appender = multiprocessing.get_context("fork").Process(target=append_buffers)
+    with map_file(buffer_store.mounts[0] / "buffer", mmap.ACCESS_READ) as mapping:
+        buffer_store.pause_node(0)
+        try:
+            appender.start()
+            wait_until(lambda: paths[2].stat().st_size == len(first_part))
+            with open_descriptor(paths[1], os.O_WRONLY) as remote:
+                if change == "write":
+                    os.pwrite(remote, b"remote", len(first_part))
+                else:
+                    os.ftruncate(remote, 0)
+        finally:
+            os.kill(daemon_id, signal.SIGCONT)
+        appender.join()
+    assert appender.exitcode == 0
 
 
 def test_concurrent_appends_with_and_without_the_flag_are_all_kept(paths):
@@ -96,6 +147,17 @@ def test_rwf_noappend_overwrites(paths):
         os.write(writer, b"!")
         os.pwritev(writer, [b"N"], 0, RWF_NOAPPEND)
     assert paths[1].read_bytes() == b"New!"
+
+
+@needs_rwf_noappend
+def test_second_rwf_noappend_overwrites_at_the_kernels_size(paths, write_unclosed):
+    paths[0].write_bytes(b"old,")
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
+        os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
+        write_unclosed(paths[1], b"remote", "ab")
+        os.pwritev(writer, [b"R"], len(b"new,"), RWF_NOAPPEND)
+        os.write(writer, b"!")
+    assert paths[2].read_bytes() == b"new,Remote!"
 
 
 @needs_rwf_noappend

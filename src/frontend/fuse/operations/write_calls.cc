@@ -118,11 +118,16 @@ auto WriteCalls::select_placement(Write& write) -> Task<Result<Placement>> {
   // Write-behind cannot wait for a refusal.
   const bool has_write_behind = file_system_.has_write_behind();
   bool needs_inspection = (handle.has_used_append_flag || has_write_behind) && !handle.is_hidden;
-  if (!has_write_behind && write.offset > 0 && write.offset == write.expected_size) {
+  if (!has_write_behind && write.offset == write.expected_size) {
     // After another node's truncate, the kernel's size is in a hole. Only then is this a request.
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await file_system_.get_attributes_for_opening(write.file.id));
     needs_inspection |= attributes.size < write.offset;
+    // Beside other writers, this is the normal state of a shared checkpoint.
+    if (attributes.size > write.offset && !attributes.has_several_writers) {
+      // Once for each size, since every sequential write is then at the kernel's size.
+      needs_inspection |= std::exchange(handle.inspected_size, attributes.size) != attributes.size;
+    }
   }
   if (needs_inspection) {
     CO_RETURN_IF_ERROR(co_await inspect_call(write));
@@ -135,11 +140,14 @@ auto WriteCalls::select_placement(Write& write) -> Task<Result<Placement>> {
 }
 
 auto WriteCalls::select_append_placement(Write& write) -> Task<Result<Placement>> {
-  if (write.offset == write.expected_size || (write.run && write.run->is_append))
-    co_return Placement::kAppend;
-  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
-  if (write.offset == size) co_return Placement::kAppend;
-  CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  if (write.handle.has_used_no_append_flag) CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  if (!write.call) {
+    if (write.offset == write.expected_size || (write.run && write.run->is_append))
+      co_return Placement::kAppend;
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+    if (write.offset == size) co_return Placement::kAppend;
+    CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  }
   if (!write.call) {
     // Kernels before 6.9 give this error for RWF_NOAPPEND.
     if (write.is_size_exact) co_return Error{EOPNOTSUPP};
@@ -150,6 +158,7 @@ auto WriteCalls::select_append_placement(Write& write) -> Task<Result<Placement>
   const uint64_t index = write.offset - write.call->offset;
   CO_ASSIGN_OR_RETURN(const bool is_verified, co_await verify_bytes(write, index, false));
   if (!is_verified) co_return Placement::kAppend;
+  write.handle.has_used_no_append_flag = true;
   write.remainder = {write.call->system_call, write.call->length - index};
   co_return Placement::kOverwrite;
 }
@@ -221,10 +230,11 @@ auto WriteCalls::append_request(Write& write, bool allows_direct_short_count)
     prefix.reset();
     offset = co_await turns_.append_bytes(write.file, write.bytes, &prefix, true);
   }
+  // A higher offset follows an eviction or another node's extension, and a lower one a truncate.
   if (offset && had_turn && *offset != write.run->stored_end) {
-    // An eviction has ended the turn. The kernel raises its size only at the end of a call.
-    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
-    if (size < write.offset)
+    const bool is_truncated = *offset < write.run->stored_end;
+    CO_ASSIGN_OR_RETURN(const bool is_continuation, co_await continues_call(write, is_truncated));
+    if (is_continuation)
       co_return make_error(EIO, "another node has written into an append to file {}",
                            write.file.id);
   }
@@ -242,6 +252,21 @@ auto WriteCalls::append_request(Write& write, bool allows_direct_short_count)
     co_return offset.get_error();
   }
   co_return StoredRange{prefix->begin, prefix->get_length()};
+}
+
+/// Returns whether an appending request is a later one of a call that must not be interleaved.
+Task<Result<bool>> WriteCalls::continues_call(Write& write, bool is_truncated) {
+  CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  if (write.call) {
+    if (write.call->length == write.bytes.size() || write.call->length > kMaxIoSize)
+      co_return false;
+    CO_ASSIGN_OR_RETURN(const bool has_first_bytes, co_await verify_bytes(write, 0, false));
+    if (!has_first_bytes) co_return true;
+  }
+  // The kernel raises its size only at the end of a call, but the server can change it earlier.
+  if (is_truncated) co_return false;
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+  co_return size < write.offset;
 }
 
 Task<bool> WriteCalls::continues_atomic_append(Write& write) {

@@ -81,10 +81,12 @@ class WriteCalls {
   struct Handle {
     std::shared_ptr<KernelSize> size;
     uint64_t size_serial = 0;  ///< From before the present call.
+    uint64_t inspected_size = 0;  ///< The file's, at the last inspection of a write before it.
     std::optional<Run> run;
     Remainder remainder;
     bool has_used_append_flag = false;
-    bool is_hidden = false;  ///< /proc has not shown one of its calls.
+    bool has_used_no_append_flag = false;  ///< From then on, its appends are inspected.
+    bool is_hidden = false;                ///< /proc has not shown one of its calls.
   };
 
   /// A request in progress.
@@ -111,6 +113,7 @@ class WriteCalls {
   Task<Result<Placement>> refuse_hidden_call(Write& write);
   Task<Result<Placement>> apply_append_flag(Write& write);
   Task<Result<StoredRange>> append_request(Write& write, bool allows_direct_short_count);
+  Task<Result<bool>> continues_call(Write& write, bool is_truncated);
   Task<bool> continues_atomic_append(Write& write);
 
   Task<Result<uint64_t>> measure_size(Write& write);
