@@ -99,7 +99,8 @@ Task<T> OpenFile::run_write(Task<T> write, bool stores_data) {
   ++file_->get_activity().change_count;
   has_unsynced_modifications_ |= stores_data && result.is_ok();
   if constexpr (kIsAppend) {
-    record_append(result ? *result : 0);
+    // After EAGAIN, `append` starts again and has stored nothing.
+    if (result.get_code() != EAGAIN) record_append(result ? *result : 0);
   } else {
     record_append(0);
   }
@@ -207,12 +208,26 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes,
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   std::optional<AppendReservation> reservation;
-  const auto attempt = [&](RequestScope scope) {
-    return append_data(client_, *file_, bytes, reservation, scope);
+  // A read of a hole waits for the pending writes, and the call that has the turn may be waiting
+  // for that read's page. So an append that has timed out without a range becomes a new write.
+  constexpr Duration kTurnTimeout = 500ms;
+  const Executor& executor = client_.node.executor;
+  bool must_restart = false;
+  const auto attempt = [&](RequestScope scope) -> Task<Result<uint64_t>> {
+    const TimePoint restart_time = executor.get_time() + kTurnTimeout;
+    Result<uint64_t> result = co_await append_data(client_, *file_, bytes, reservation, scope);
+    must_restart = result.get_code() == kConflict && !reservation &&
+                   executor.get_time() > restart_time && !limits.deadline.has_passed();
+    if (must_restart) co_return Error{EAGAIN};
+    co_return result;
   };
-  const Result<uint64_t> offset =
-      co_await run_write(run_append(*file_, limits.deadline, retry_with_locks(limits, attempt)),
-                         /*stores_data=*/true);
+  Result<uint64_t> offset = Error{EAGAIN};
+  do {
+    must_restart = false;
+    offset =
+        co_await run_write(run_append(*file_, limits.deadline, retry_with_locks(limits, attempt)),
+                           /*stores_data=*/true);
+  } while (must_restart);
   if (offset.get_code() == ENOSPC && stored_prefix != nullptr) {
     *stored_prefix = reservation ? reservation->stored_prefix : ByteRange();
   }

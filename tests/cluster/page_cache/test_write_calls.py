@@ -207,6 +207,38 @@ def test_sync_of_the_node_with_the_turn_meets_a_waiting_append(paths, sync):
     assert sorted(paths[2].read_bytes().split()) == [b"0" * 299] * 50 + [b"1" * 299] * 50
 
 
+def test_appends_of_two_nodes_meet_mapped_reads_of_holes(paths):
+    def append_record(descriptor):
+        assert os.write(descriptor, b"a" * 1000) == 1000
+
+    def read_last_byte(descriptor):
+        with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as mapping:
+            assert mapping[-1] in b"a\0"
+
+    def add_hole(descriptor):
+        os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, 20000)
+        time.sleep(0.002)
+
+    def repeat_operation(operation, rank, flags):
+        with open_descriptor(paths[rank], flags) as descriptor:
+            end_time = time.monotonic() + 0.5
+            while time.monotonic() < end_time:
+                operation(descriptor)
+
+    paths[0].write_bytes(b"a")
+    roles = [(add_hole, 2, os.O_RDWR)]
+    for rank in (0, 1):
+        roles.append((append_record, rank, os.O_RDWR | os.O_APPEND))
+        roles.append((read_last_byte, rank, os.O_RDONLY))
+    context = multiprocessing.get_context("fork")
+    processes = [context.Process(target=repeat_operation, args=role) for role in roles]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    assert [process.exitcode for process in processes] == [0] * len(roles)
+
+
 def test_zeros_extend_a_cached_page_without_repetition(paths):
     write_once = ctypes.CDLL(None).write
     with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as descriptor:

@@ -80,7 +80,7 @@ class WriteCalls {
 
   struct Handle {
     std::shared_ptr<KernelSize> size;
-    uint64_t size_serial = 0;  ///< From before the present call.
+    uint64_t size_serial = 0;     ///< From before the present call.
     uint64_t inspected_size = 0;  ///< The file's, at the last inspection of a write before it.
     std::optional<Run> run;
     Remainder remainder;
