@@ -416,8 +416,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A mapped read hung and raised `SIGBUS` beside another node's writes and truncates](bugs/mount-announced-page-stalls-beside-truncate.md)
 - [A mapped store into a growing file zeroed other nodes' acknowledged writes](bugs/mount-announced-page-zeroes-writes.md)
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
-- [Appends of two nodes deadlocked beside readers, and gave `EIO` after `--io-timeout`](bugs/mount-append-turn-deadlocks.md)
 - [An append of 256 bytes or more gave `EIO`, although it was stored, while another node truncated the file](bugs/mount-append-fails-beside-truncate.md)
+- [Appends of two nodes deadlocked beside readers, and gave `EIO` after `--io-timeout`](bugs/mount-append-turn-deadlocks.md)
 - [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
@@ -777,6 +777,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Comparing copies during a migration](copy-snapshots.md)
 - [What the bug fixes since 505736a cost](cost-of-bug-fixes.md)
 - [What the fixes of wrong answers cost](cost-of-correctness.md)
+- [What the checkpoint contract, the mount's fixes and failure domains cost the main job](cost-of-true-instants-and-sync-rounds.md)
 - [The slowdown of creates since cd7a033](create-rate.md)
 - [One checkpoint for 16,384 processes](create-storm.md)
 - [The data path: threads, polling and what did not help](data-path.md)

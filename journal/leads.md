@@ -47,3 +47,11 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - h5py reported a truncated file when writers contended under `--write-behind`; no control was run.
 - A job that was begun by release 0.1.0 and is resumed with another `--report` path does not report the earlier results.
 - A withheld result that the user moves into place does not enter the report.
+- With a load average near 190, `guest_nfs_drain.py` once never committed its first checkpoint: a node's `open` of a new file in the archive kept
+  giving `ENOENT`. A cached negative entry behind [a coarse change attribute](nfs-caches.md) would fit. In the same run the guest that patches its
+  kernel did not end within 500 s. Both passed on a quieter machine.
+- After a rolling restart of three of four nodes, on a loaded machine, the store was full at 62% of its capacity 20 s later. Four repetitions reached 80%.
+- Repeating an interrupted `mayfly recover --commit previous` can select the rejected commit again (32 of 66 kills). If every commit was unclean,
+  `last-clean` seems to select an empty directory.
+- Under the preload library `FIOASYNC(0)` gives `ENOTTY`, and on Linux 5.10 an `mmap` under a write lease gives `ENODEV`.
+- `rm -r` through a symlink that leaves the staged tree removes files of the archive, as it would there.

@@ -108,3 +108,13 @@ The estimate for a whole run with an empty cache is 19 to 21 minutes, two thirds
 
 GCC's check of the one-definition rule failed: `ASSIGN_OR_RETURN` named its temporary with `__COUNTER__`, so a coroutine in a header had another
 frame type once two sources included their headers in different orders. It now uses `__LINE__`.
+
+That run shared the machine with six testers, at load averages up to 190. Two fault tests failed from starved daemons, and two [guest tests](leads.md) timed out.
+
+The second run had an empty ccache, and a few other stores beside its first minutes. It passed in  s, against 1,877 s before, so the estimate was wrong and
+the goal of 20 minutes is missed with an empty cache.
+
+| Phase | Seconds | Its longest steps |
+|---|---|---|
+| Builds, unit tests and clang-tidy | 921 | Five builds of 229 to 410 s and clang-tidy with 228 s, two at a time |
+| Cluster tests | -921 | The long tests with 448 s, beside the short ones with 407 s; then each sanitizer |
