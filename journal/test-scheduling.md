@@ -111,10 +111,10 @@ frame type once two sources included their headers in different orders. It now u
 
 That run shared the machine with six testers, at load averages up to 190. Two fault tests failed from starved daemons, and two [guest tests](leads.md) timed out.
 
-The second run had an empty ccache, and a few other stores beside its first minutes. It passed in  s, against 1,877 s before, so the estimate was wrong and
+The second run had an empty ccache, and a few other stores beside its first minutes. It passed in 1,760 s, against 1,877 s before, so the estimate was wrong and
 the goal of 20 minutes is missed with an empty cache.
 
 | Phase | Seconds | Its longest steps |
 |---|---|---|
 | Builds, unit tests and clang-tidy | 921 | Five builds of 229 to 410 s and clang-tidy with 228 s, two at a time |
-| Cluster tests | -921 | The long tests with 448 s, beside the short ones with 407 s; then each sanitizer |
+| Cluster tests | 839 | The long tests with 448 s, beside the short ones with 407 s; then each sanitizer |
