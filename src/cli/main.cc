@@ -133,8 +133,8 @@ int main(int argc, char** argv) {
     return report_error(command.get_error(),
                         command.get_code() == EHOSTDOWN ? kExitStoreFailed : kExitFailure);
   }
-  if (name == get_srun_prolog_path({}).filename()) return run_srun_prolog({argv + 1, argv + argc});
-  if (name == get_srun_epilog_path({}).filename()) return run_srun_epilog({argv + 1, argv + argc});
+  if (const std::optional<int> exit_code = try_run_srun_script({argv, argv + argc}))
+    return *exit_code;
   if (argc > 1 && std::string_view(argv[1]) == kSlurmTaskSubcommand) {
     const Status status = run_slurm_task({argv + 2, argv + argc});
     return status ? kExitSuccess : report_error(status.get_error(), kExitFailure);

@@ -5,32 +5,18 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 
 #include <absl/strings/str_replace.h>
 
 #include "daemon/slurm_client.h"
-#include "daemon/srun_link.h"
 #include "daemon/system.h"
 #include "launcher/slurm_client_path.h"
 #include "launcher/srun_options.h"
 
 namespace mayfly {
 namespace {
-
-struct Script {
-  const char* option;
-  const char* option_variable;
-  const char* setting;  ///< In slurm.conf.
-  /// Has the program that the user has asked for, or nothing for the site's.
-  const char* replaced_variable;
-  std::filesystem::path (*get_link_path)(const std::filesystem::path& state_directory);
-};
-
-constexpr Script kProlog = {"--prolog", "SLURM_PROLOG", "SrunProlog", "MAYFLY_USER_PROLOG",
-                            get_srun_prolog_path};
-constexpr Script kEpilog = {"--epilog", "SLURM_EPILOG", "SrunEpilog", "MAYFLY_USER_EPILOG",
-                            get_srun_epilog_path};
 
 /// The path of an unnamed file of srun, in which the prolog leaves the step's nodes.
 constexpr const char* kStepNodesVariable = "MAYFLY_STEP_NODES_FILE";
@@ -79,6 +65,32 @@ Status check_step_nodes() {
   return make_error(EHOSTDOWN, "its tasks on {} may not have finished", fmt::join(lost_nodes, ","));
 }
 
+struct Script {
+  const char* option;
+  const char* option_variable;
+  const char* setting;  ///< In slurm.conf.
+  /// Has the program that the user has asked for, or nothing for the site's.
+  const char* replaced_variable;
+  /// Has the path by which srun starts this program. It names a descriptor of srun, since a step
+  /// may outlive the state directory, and srun skips a missing script.
+  const char* path_variable;
+  Status (*handle_nodes)();
+};
+
+constexpr std::array<Script, 2> kScripts = {{
+    {"--prolog", "SLURM_PROLOG", "SrunProlog", "MAYFLY_USER_PROLOG", "MAYFLY_PROLOG_PATH",
+     record_step_nodes},
+    {"--epilog", "SLURM_EPILOG", "SrunEpilog", "MAYFLY_USER_EPILOG", "MAYFLY_EPILOG_PATH",
+     check_step_nodes},
+}};
+
+/// Stores the path of the inheritable `descriptor` in the environment's `variable`.
+Status export_descriptor_path(int descriptor, const char* variable) {
+  if (descriptor < 0) return make_system_error(errno, fmt::format("cannot open {}", variable));
+  ::setenv(variable, fmt::format("/proc/self/fd/{}", descriptor).c_str(), 1);
+  return {};
+}
+
 std::string find_replaced_script(const Script& script) {
   std::string program = get_variable(script.replaced_variable);
   if (program.empty()) {
@@ -95,7 +107,7 @@ int run_replaced_script(const std::string& program, CommandLine command) {
   return process ? process->wait_for_exit() : EXIT_FAILURE;
 }
 
-int run_script(const Script& script, Status (*handle_nodes)(), const CommandLine& command) {
+int run_script(const Script& script, const CommandLine& command) {
   const pid_t srun = ::getppid();
   Status status;
   std::string program;
@@ -103,7 +115,7 @@ int run_script(const Script& script, Status (*handle_nodes)(), const CommandLine
     std::error_code error;
     const ScopedSlurmClientPath path(
         std::filesystem::read_symlink(fmt::format("/proc/{}/exe", srun), error));
-    status = handle_nodes();
+    status = script.handle_nodes();
     program = find_replaced_script(script);
   }
   const int exit_code = run_replaced_script(program, command);
@@ -117,8 +129,7 @@ int run_script(const Script& script, Status (*handle_nodes)(), const CommandLine
 
 }  // namespace
 
-Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments,
-                                     const std::filesystem::path& state_directory) {
+Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments) {
   const auto may_name_script = [](const std::string& word) {
     return word.starts_with("--ep") || word.starts_with("--prol");
   };
@@ -140,28 +151,27 @@ Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine argume
     arguments.insert(arguments.begin(), make_job_name_option(command));
     command = pack_arguments(command);
   }
-  const int nodes_file = ::memfd_create("step-nodes", 0);
-  if (nodes_file < 0) return make_system_error(errno, "cannot create a file for the step's nodes");
-  ::setenv(kStepNodesVariable, fmt::format("/proc/self/fd/{}", nodes_file).c_str(), 1);
-  for (const Script& script : {kProlog, kEpilog}) {
+  RETURN_IF_ERROR(export_descriptor_path(::memfd_create("step-nodes", 0), kStepNodesVariable));
+  for (const Script& script : kScripts) {
+    RETURN_IF_ERROR(export_descriptor_path(::open("/proc/self/exe", O_PATH), script.path_variable));
     std::string program = get_variable(script.option_variable);
     for (const SrunOption& option : options) {
       if (option.matches('\0', script.option)) program = option.value;
     }
     ::setenv(script.replaced_variable, program.c_str(), 1);
-    arguments.push_back(
-        fmt::format("{}={}", script.option, script.get_link_path(state_directory).string()));
+    arguments.push_back(fmt::format("{}={}", script.option, get_variable(script.path_variable)));
   }
   arguments.insert(arguments.end(), command.begin(), command.end());
   return arguments;
 }
 
-int run_srun_prolog(const CommandLine& command) {
-  return run_script(kProlog, record_step_nodes, command);
-}
-
-int run_srun_epilog(const CommandLine& command) {
-  return run_script(kEpilog, check_step_nodes, command);
+std::optional<int> try_run_srun_script(const CommandLine& command_line) {
+  for (const Script& script : kScripts) {
+    const std::string path = get_variable(script.path_variable);
+    if (!path.empty() && !command_line.empty() && command_line.front() == path)
+      return run_script(script, {command_line.begin() + 1, command_line.end()});
+  }
+  return std::nullopt;
 }
 
 }  // namespace mayfly

@@ -5,19 +5,17 @@
 // which kills srun if the job has lost one of them. Exit code 137 is also what srun gives if Slurm
 // kills a step because of a failed node.
 
-#include <filesystem>
+#include <optional>
 
 #include "daemon/spawned_process.h"
 
 namespace mayfly {
 
 /// Returns the `arguments` of the program `srun` with these scripts. This process must become srun.
-Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments,
-                                     const std::filesystem::path& state_directory);
+Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments);
 
-/// Each also runs the user's or the site's script with the step's `command`, and returns that
-/// script's exit code.
-int run_srun_prolog(const CommandLine& command);
-int run_srun_epilog(const CommandLine& command);
+/// Returns nothing unless srun has started this program, with `command_line`, as one of them. Each
+/// also runs the user's or the site's script with the step's command, and gives its exit code.
+std::optional<int> try_run_srun_script(const CommandLine& command_line);
 
 }  // namespace mayfly

@@ -178,7 +178,7 @@ Result<CommandLine> rewrite_srun_command(CommandLine arguments) {
   if (const Result<StoreAccess> store = load_store(state_directory)) {
     ASSIGN_OR_RETURN(arguments, exclude_unguarded_hosts(srun, arguments, *store));
     ASSIGN_OR_RETURN(arguments, SrunRewriter(srun, *store).rewrite_arguments(arguments));
-    ASSIGN_OR_RETURN(arguments, add_srun_scripts(srun, arguments, state_directory));
+    ASSIGN_OR_RETURN(arguments, add_srun_scripts(srun, arguments));
   }
   arguments.insert(arguments.begin(), srun);
   return arguments;

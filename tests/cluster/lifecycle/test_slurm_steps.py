@@ -107,20 +107,17 @@ def test_unguarded_host_is_refused_whatever_the_node_count_variable_says(start_s
     assert "status 125" in lines
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="the teardown removes the link that srun runs as its epilog")
 def test_step_that_outlives_the_store_runs_its_epilog(start_slurm):
-    with require_success():
-        slurm = start_slurm(2)
-        write_script(slurm.shared_directory / "epilog", "user")
-        (slurm.shared_directory / "task").write_text(
-            "touch started; until [ -e proceed ]; do sleep 0.1; done")
-        job = slurm.submit_job("--nodes=2", script="""
-            mayfly up --interface eth0 --memory 128M --disk 0 || exit
-            mayfly exec -- srun --overlap -N1 -n1 --epilog=./epilog sh task &
-            until [ -e started ]; do sleep 0.1; done
-            mayfly down; touch proceed; wait $!""")
-        assert job.wait_for_end() == "COMPLETED"
+    slurm = start_slurm(2)
+    write_script(slurm.shared_directory / "epilog", "user")
+    (slurm.shared_directory / "task").write_text(
+        "touch started; until [ -e proceed ]; do sleep 0.1; done")
+    job = slurm.submit_job("--nodes=2", script="""
+        mayfly up --interface eth0 --memory 128M --disk 0 || exit
+        mayfly exec -- srun --overlap -N1 -n1 --epilog=./epilog sh task &
+        until [ -e started ]; do sleep 0.1; done
+        mayfly down; touch proceed; wait $!""")
+    assert job.wait_for_end() == "COMPLETED"
     assert "user script: sh task" in job.read_output()
 
 
