@@ -35,6 +35,8 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | A `fence-*` directory remains on NFS after an eviction | [Fixed](bugs/staging-resumed-writer-leaves-fence.md) for the one way that was found |
 | `down` leaves a daemon that was replaced on another host, whose `status` says `ready` | [Fixed](bugs/operation-replaced-daemon-outlives-store.md). `status` describes the store, not the local daemon |
 | A stage-out finds a damaged file after faults in a store that is 90% full | Reproduced, and [as documented](../docs/semantics.md#damaged-files): a crash of one of 4 nodes takes the free space, so `msync` of new pages gives `ENOSPC`, which damages the file. With `write` instead of a mapping, none was damaged after a crash or a pause (one run each). The tester's own case was not traced |
+| Repeating an interrupted `recover --commit previous` selects the rejected commit | [Fixed](bugs/checkpoint-repeated-selection-is-undone.md) |
+| If every commit was unclean, `last-clean` selects an empty directory | As intended: that was the last clean state (`PartThatIsClosedAfterTheMarkerDoesNotChangeItsCommit`) |
 
 ## Not yet settled
 
@@ -51,7 +53,5 @@ Independent testers (models) saw these once, or read them in the source. None ha
   giving `ENOENT`. A cached negative entry behind [a coarse change attribute](nfs-caches.md) would fit. In the same run the guest that patches its
   kernel did not end within 500 s. Both passed on a quieter machine.
 - After a rolling restart of three of four nodes, on a loaded machine, the store was full at 62% of its capacity 20 s later. Four repetitions reached 80%.
-- Repeating an interrupted `mayfly recover --commit previous` can select the rejected commit again (32 of 66 kills). If every commit was unclean,
-  `last-clean` seems to select an empty directory.
 - Under the preload library `FIOASYNC(0)` gives `ENOTTY`, and on Linux 5.10 an `mmap` under a write lease gives `ENODEV`.
 - `rm -r` through a symlink that leaves the staged tree removes files of the archive, as it would there.

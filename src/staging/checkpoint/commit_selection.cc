@@ -9,6 +9,32 @@
 namespace mayfly::staging {
 namespace {
 
+std::string get_selection_path(const std::string& checkpoint_path) {
+  return join_path(join_path(checkpoint_path, kCheckpointControlName), "selection");
+}
+
+std::string_view get_commit_name(KeptCommit commit) {
+  return commit == KeptCommit::kPrevious ? "previous" : "last clean";
+}
+
+/// Returns the line of the selection file for a selection of `commit` that results in `manifest`.
+std::string format_selection(KeptCommit commit, const Manifest& manifest) {
+  return fmt::format("{:016x} {} {}", manifest.owner, manifest.generation, get_commit_name(commit));
+}
+
+/// Returns whether `manifest` results from a selection of `commit` whose command has not succeeded.
+Result<bool> is_selection_unfinished(Archive& archive, const std::string& checkpoint_path,
+                                     KeptCommit commit, const Manifest& manifest) {
+  bool has_equal_line = false;
+  const Status status =
+      read_lines(archive, get_selection_path(checkpoint_path), [&](std::string_view line) {
+        has_equal_line = line == format_selection(commit, manifest);
+        return Status();
+      });
+  RETURN_IF_ERROR(ignore_error(status, ENOENT));
+  return has_equal_line;
+}
+
 class CommitSelection {
  public:
   CommitSelection(Archive& archive, const CheckpointDirectory& directory, Manifest current,
@@ -41,6 +67,7 @@ class CommitSelection {
       RETURN_IF_ERROR(kept_commits_.remove_pending(archive_));
       print_recovery_line(options_, "the archive cannot keep the reverted commit");
     }
+    RETURN_IF_ERROR(record_selection(next));
     RETURN_IF_ERROR(directory_.commit_manifest(archive_, next));
     RETURN_IF_ERROR(run_steps(directory_.plan_application(next)));
     return next;
@@ -51,6 +78,13 @@ class CommitSelection {
     for (const ArchiveStep& step : steps)
       RETURN_IF_ERROR(run_archive_step(archive_, step, options_));
     return {};
+  }
+
+  Status record_selection(const Manifest& next) const {
+    RETURN_IF_ERROR(finish_selection(archive_, directory_.get_path()));
+    RETURN_IF_ERROR(write_text(archive_, get_selection_path(directory_.get_path()), 0,
+                               format_selection(*options_.selected_commit, next) + '\n'));
+    return archive_.sync_directory(directory_.get_control_directory(), {});
   }
 
   /// Makes `operation` remove a file of the reverted commit even if its size or mtime has changed.
@@ -118,6 +152,18 @@ Status select_kept_commit(Archive& archive, const CheckpointDirectory& directory
   if (!options.selected_commit) return {};
   const KeptCommit commit = *options.selected_commit;
   if (manifest && commit == KeptCommit::kLastClean && is_clean(manifest->entries)) return {};
+  if (manifest) {
+    ASSIGN_OR_RETURN(const bool is_repetition,
+                     is_selection_unfinished(archive, directory.get_path(), commit, *manifest));
+    if (is_repetition) {
+      print_recovery_line(
+          options, fmt::format("an unfinished command has already reverted {:?} to its {} commit; "
+                               "if this one fails too, delete {:?} to revert it again",
+                               directory.get_path(), get_commit_name(commit),
+                               get_selection_path(directory.get_path())));
+      return {};
+    }
+  }
   Result<Manifest> kept = directory.get_kept_commits().load_manifest(archive, commit);
   if (!manifest || kept.get_code() == ENOENT) {
     return make_error(ENOENT, "{:?} keeps no {} commit with a manifest", directory.get_path(),
@@ -131,8 +177,12 @@ Status select_kept_commit(Archive& archive, const CheckpointDirectory& directory
   RETURN_IF_ERROR(directory.remove_uncommitted_entries(archive));
   print_recovery_line(options,
                       fmt::format("reverted {:?} to its {} commit", directory.get_path(),
-                                  commit == KeptCommit::kPrevious ? "previous" : "last clean"));
+                                  get_commit_name(commit)));
   return {};
+}
+
+Status finish_selection(Archive& archive, const std::string& checkpoint_path) {
+  return ignore_error(archive.unlink_file(get_selection_path(checkpoint_path)), ENOENT);
 }
 
 }  // namespace mayfly::staging

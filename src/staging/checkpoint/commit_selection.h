@@ -10,4 +10,8 @@ namespace mayfly::staging {
 Status select_kept_commit(Archive& archive, const CheckpointDirectory& directory,
                           std::optional<Manifest>& manifest, const RecoveryOptions& options);
 
+/// Ends a successful command. Until then, `select_kept_commit` takes the same selection for a
+/// repetition of that command, and does not undo it. It blocks.
+Status finish_selection(Archive& archive, const std::string& checkpoint_path);
+
 }  // namespace mayfly::staging

@@ -680,7 +680,7 @@ class PrecopyRecovery {
   }
 
   /// Returns nothing if the file had been deleted, and a record with an empty path if it is
-  /// superseded. With `has_similar_path`, another spelling of `path` may have been published.
+  /// set aside. With `has_similar_path`, another spelling of `path` may have been published.
   std::optional<FileRecord> publish_newest(std::span<const Candidate> candidates,
                                            const std::string& path, bool has_similar_path) const {
     if (directory_paths_.contains(path) && first_committed_pass_ == UINT64_MAX) return std::nullopt;
@@ -704,6 +704,9 @@ class PrecopyRecovery {
       if (!outcome) {
         return make_failed_record(relative_path, record.attributes.type, outcome.get_error());
       }
+      // A closed file in a directory that is set aside is no result.
+      if (is_path_within(path, superseded_directory_) && warning != kUnclosedFileWarning)
+        return FileRecord();
       return FileRecord{.path = std::move(relative_path),
                         .type = record.attributes.type,
                         .size = record.attributes.size,

@@ -399,7 +399,10 @@ Status recover_archive_directory(Archive& archive, const std::string& archive_di
   if (options.selected_commit && !is_checkpoint)
     return make_error(ENOENT, "--commit needs a checkpoint, and {:?} is none", archive_directory);
   RETURN_IF_ERROR(recovery.find_stage_outs(archive_directory));
-  if (is_checkpoint || recovery.has_stage_outs()) return recovery.recover_stage_outs();
+  if (is_checkpoint || recovery.has_stage_outs()) {
+    RETURN_IF_ERROR(recovery.recover_stage_outs());
+    return options.selected_commit ? finish_selection(archive, archive_directory) : Status();
+  }
   if (const auto entry = archive.get_attributes(archive_directory + "/."); !entry) {
     return make_error(entry.get_code(), "nothing to recover for {:?}: {}", archive_directory,
                       entry.get_error().to_string());

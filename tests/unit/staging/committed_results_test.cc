@@ -373,6 +373,26 @@ TEST_F(CommittedResultsTest, RestartPublishesInAReadOnlyDirectoryOfAFinalStageOu
   }
 }
 
+TEST_F(CommittedResultsTest, UnpublishedDirectoryHasNoReportLines) {
+  size_t unpublished_count = 0;
+  get_archive().set_faults({.before_operation = [&](const Operation&) {
+    SimulatedArchive archive = get_archive().make_copy();
+    std::filesystem::remove(get_files().get_report_path());
+    EXPECT_TRUE(recover_archive_directory(archive, "/output", make_copy_recovery_options()));
+    for (const auto& [path, entry] : archive.get_tree("/output"))
+      unpublished_count += path.ends_with("-unpublished/scan/slab") ? 1 : 0;
+    for (const ReportLine& line : get_files().read_report())
+      EXPECT_THAT(line.record.path, testing::AnyOf("", ".", "scan/slab"));
+    return Status();
+  }});
+  make_directory("/results/scan");
+  ASSERT_TRUE(write_file("/results/scan/slab", "1"));
+  get_simulation().run_for(2s);
+  get_archive().set_faults({});
+  EXPECT_GT(unpublished_count, 0U);
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"scan/slab", "1"}}));
+}
+
 TEST(UnpublishedPathTest, FileThatIsSetAsideWithinADirectoryThatIsSetAsideHasItsOwnPath) {
   const std::string prefix = ".mayfly-partial/mayfly-1-unpublished/";
   EXPECT_EQ(staging::find_unpublished_path(prefix + prefix + "scan/log"), "scan/log");

@@ -236,5 +236,23 @@ TEST(KeptCommitTest, SelectionSurvivesAKillAtAnyCallAndCanBeUndone) {
   EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kPrevious), second);
 }
 
+TEST(KeptCommitTest, RepetitionOfAKilledSelectionDoesNotUndoIt) {
+  MarkerCluster cluster;
+  for (const char* generation : {"1", "2"}) {
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, generation);
+    cluster.get_simulation().run_for(2s);
+  }
+  const Contents first = {{"DONE", "1"}, {"model", "1"}};
+  const Contents second = {{"DONE", "2"}, {"model", "2"}};
+  SimulatedArchive archive = cluster.recover_copy("/saved");
+  archive.set_faults({.before_operation = [&](const Operation& operation) {
+    SimulatedArchive killed = archive.make_copy();
+    EXPECT_EQ(*cluster.select_commit(killed, KeptCommit::kPrevious), first) << operation.name;
+    EXPECT_EQ(*cluster.select_commit(killed, KeptCommit::kPrevious), second) << operation.name;
+    return Status();
+  }});
+  EXPECT_EQ(*cluster.select_commit(archive, KeptCommit::kPrevious), first);
+}
+
 }  // namespace
 }  // namespace mayfly
