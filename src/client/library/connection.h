@@ -59,6 +59,12 @@ class Connection {
   /// in order, and before all others. A thread that has a call must not wait.
   Call begin_call(size_t buffer_size, bool may_wait = true);
 
+  /// Tells the daemon's prefetcher of bytes that have been read from `get_blocks()`.
+  void record_hit(FileId file, uint64_t offset, uint64_t length) {
+    if (header_.access_log.append_read(file, offset, length) && header_.is_polled == 0)
+      ring_doorbell();
+  }
+
  private:
   friend class Call;
 

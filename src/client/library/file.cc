@@ -66,6 +66,7 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
     length = std::clamp<int64_t>(static_cast<int64_t>(file->size) - offset, 0, length);
     if (!cursor.is_writable(length)) return kUseMount;
     cached_length = copy_cached_bytes(connection->get_blocks(), *file, offset, length, cursor);
+    if (cached_length > 0) connection->record_hit(id, offset, cached_length);
   }
   const TransferResult result = transfer_data(
       *connection, {id, file_.handle, offset + cached_length, length - cached_length}, cursor);

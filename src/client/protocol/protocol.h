@@ -23,6 +23,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "client/protocol/access_log.h"
 
 namespace mayfly::ipc {
 
@@ -117,6 +118,7 @@ struct alignas(4 * kKiB) SessionHeader {
   std::atomic<SlotMask> submitted_slots;
   std::atomic<uint8_t> is_polled;
   std::array<Slot, kSlotCount> slots;
+  AccessLog access_log;
 };
 
 static_assert(sizeof(SessionHeader) == 4 * kKiB);

@@ -175,9 +175,8 @@ Status select_kept_commit(Archive& archive, const CheckpointDirectory& directory
       CommitSelection(archive, directory, *manifest, options).commit_again(*std::move(kept)));
   // A rename between two links to one file leaves both names.
   RETURN_IF_ERROR(directory.remove_uncommitted_entries(archive));
-  print_recovery_line(options,
-                      fmt::format("reverted {:?} to its {} commit", directory.get_path(),
-                                  get_commit_name(commit)));
+  print_recovery_line(options, fmt::format("reverted {:?} to its {} commit", directory.get_path(),
+                                           get_commit_name(commit)));
   return {};
 }
 
