@@ -53,6 +53,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
+- [Without the preload library, a `read` that fails after its first bytes returns their count](bugs/mount-plain-read-hides-error.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
 - [A hidden `mkdir`, `mknod`, `symlink` or `link` gives `ESTALE` for a name to which another node has just moved a file](bugs/mount-hidden-call-on-moved-file.md)
 - [`link` from outside the daemon's PID namespace gives `ESTALE` while its source is being replaced](bugs/mount-hidden-link-gives-estale.md)
@@ -438,6 +439,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
 - [A `pread` under a revoked lock is short, and no call reports an error](bugs/mount-fenced-read-is-short.md)
+- [Under the preload library, `FIOASYNC` with 0 gives `ENOTTY`](bugs/client-fioasync-gives-enotty.md)
 - [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
 - [The close of a forked mapper, or of a killed writer after its `fsync`, leaves other nodes' mappings stale](bugs/mount-forked-mapper-updates-no-mount.md)
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)

@@ -53,5 +53,5 @@ Independent testers (models) saw these once, or read them in the source. None ha
   giving `ENOENT`. A cached negative entry behind [a coarse change attribute](nfs-caches.md) would fit. In the same run the guest that patches its
   kernel did not end within 500 s. Both passed on a quieter machine.
 - After a rolling restart of three of four nodes, on a loaded machine, the store was full at 62% of its capacity 20 s later. Four repetitions reached 80%.
-- Under the preload library `FIOASYNC(0)` gives `ENOTTY`, and on Linux 5.10 an `mmap` under a write lease gives `ENODEV`.
+- Under the preload library, on Linux 5.10 an `mmap` under a write lease gives `ENODEV`.
 - `rm -r` through a symlink that leaves the staged tree removes files of the archive, as it would there.

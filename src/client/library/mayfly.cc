@@ -10,7 +10,7 @@
 #include "client/library/append.h"
 #include "client/library/call_scope.h"
 #include "client/library/file.h"
-#include "client/library/interrupted_calls.h"
+#include "client/library/kernel_reads.h"
 #include "client/library/rename.h"
 #include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/reopen_interface.h"
@@ -121,14 +121,14 @@ int mayfly_close(mayfly_file* file) {
 
 int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t offset) {
   const int descriptor = get_descriptor(file);
+  const iovec segment = {buffer, length};
   if (descriptor >= 0 && file->shared && CallScope::is_available()) {
     const CallScope scope;
-    const iovec segment = {buffer, length};
     const int64_t result = file->shared->read({&segment, 1}, offset);
     if (result != kUseMount) return result;
   }
   const auto read_bytes = [&] { return ::pread(descriptor, buffer, length, offset); };
-  return call_kernel([&] { return client::retry_interrupted_call(descriptor, read_bytes); });
+  return call_kernel([&] { return client::read_through_kernel(descriptor, &segment, 1, offset, read_bytes); });
 }
 
 int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset) {

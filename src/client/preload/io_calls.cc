@@ -1,6 +1,6 @@
 // The replacements of the calls that read an open file or move its offset.
 
-#include "client/library/interrupted_calls.h"
+#include "client/library/kernel_reads.h"
 #include "client/library/user_memory.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
@@ -9,12 +9,15 @@ namespace mayfly::preload {
 namespace {
 
 /// Returns `operation()` in libc's convention, or `forward()` if that is `kUseMount`.
-ssize_t run_read(int descriptor, bool uses_file_offset, auto operation, auto forward) {
-  const auto call_kernel = [&] { return client::retry_interrupted_call(descriptor, forward); };
+ssize_t run_read(int descriptor, const iovec* segments, int count, std::optional<int64_t> offset,
+                 auto operation, auto forward) {
+  const auto call_kernel = [&] {
+    return client::read_through_kernel(descriptor, segments, count, offset, forward);
+  };
   if (!is_tracked(descriptor)) return call_kernel();
   ::pthread_testcancel();
   return run_or_forward(true, operation, [&] {
-    return uses_file_offset ? use_kernel_offset(descriptor, call_kernel) : call_kernel();
+    return offset ? call_kernel() : use_kernel_offset(descriptor, call_kernel);
   });
 }
 
@@ -27,14 +30,14 @@ ssize_t read_vector(int descriptor, const iovec* segments, int count, std::optio
     }
     return read_segments(descriptor, std::span(segments, count), offset);
   };
-  return run_read(descriptor, !offset, operation, forward);
+  return run_read(descriptor, segments, count, offset, operation, forward);
 }
 
 ssize_t read_buffer(int descriptor, void* buffer, size_t length, std::optional<int64_t> offset,
                     auto forward) {
   const iovec segment = {buffer, length};
   return run_read(
-      descriptor, !offset, [&] { return read_segments(descriptor, {&segment, 1}, offset); },
+      descriptor, &segment, 1, offset, [&] { return read_segments(descriptor, {&segment, 1}, offset); },
       forward);
 }
 
@@ -78,12 +81,9 @@ MAYFLY_ALIAS(preadv64, preadv);
 MAYFLY_INTERPOSE(ssize_t, preadv2, int descriptor, const iovec* segments, int count, off_t offset,
                  int flags) {
   const auto forward = [&] { return next_preadv2(descriptor, segments, count, offset, flags); };
-  if (flags != 0) {
-    return use_kernel_offset(descriptor,
-                             [&] { return client::retry_interrupted_call(descriptor, forward); });
-  }
-  return read_vector(descriptor, segments, count,
-                     offset == -1 ? std::nullopt : std::optional(offset), forward);
+  const std::optional<int64_t> position = offset == -1 ? std::nullopt : std::optional(offset);
+  if (flags == 0) return read_vector(descriptor, segments, count, position, forward);
+  return run_read(descriptor, segments, count, position, [] { return client::kUseMount; }, forward);
 }
 MAYFLY_ALIAS(preadv64v2, preadv2);
 

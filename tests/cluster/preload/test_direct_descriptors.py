@@ -5,8 +5,10 @@ import errno
 import fcntl
 import mmap
 import os
+import struct
 import subprocess
 import sys
+import termios
 from pathlib import Path
 
 import pytest
@@ -101,6 +103,25 @@ def test_flags_are_those_of_a_plain_open(client, directories, paths, tmp_path):
             for command in (fcntl.F_GETFL, fcntl.F_GETFD):
                 assert (client.call(fcntl.fcntl, descriptor, command)
                         == fcntl.fcntl(plain_descriptor, command))
+
+
+def set_asynchronous_mode(path, state):
+    """Returns the error of FIOASYNC, or 0."""
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        try:
+            fcntl.ioctl(descriptor, termios.FIOASYNC, struct.pack("i", state))
+        except OSError as error:
+            return error.errno
+    return 0
+
+
+def test_fioasync_has_the_results_of_a_plain_open(client, directories, paths):
+    paths[0].touch()
+    (directories[0] / "directory").mkdir()
+    for path in [paths[0], directories[0] / "directory"]:
+        for state, expected_error in [(0, 0), (1, errno.ENOTTY)]:
+            assert set_asynchronous_mode(path, state) == expected_error
+            assert client.call(set_asynchronous_mode, path, state) == expected_error
 
 
 def map_through_symbol(library_name, path):

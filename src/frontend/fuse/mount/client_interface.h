@@ -18,6 +18,9 @@ inline constexpr unsigned kGetHandleCommand = _IOR('M', 0xf1, uint64_t);
 /// `flock` itself on a directory from the server.
 inline constexpr unsigned kLockDirectoryCommand = _IO('M', 0xf2);
 
+/// Fails with the EIO that the kernel has replaced with the short count of a read, if there is one.
+inline constexpr unsigned kTakeReadErrorCommand = _IO('M', 0xf4);
+
 /// RWF_NOAPPEND, which old headers lack.
 inline constexpr int kNoAppendFlag = 0x20;
 

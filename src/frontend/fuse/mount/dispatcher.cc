@@ -315,6 +315,10 @@ void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
       return post_request(request, &FileOperations::set_append_mode, *info,
                           static_cast<AppendMode>(reinterpret_cast<intptr_t>(argument)));
     }
+    if (command == kTakeReadErrorCommand && (flags & FUSE_IOCTL_DIR) == 0) {
+      return post_request(request, &ReadGuard::take_read_error, *info,
+                          ::fuse_req_ctx(request)->pid);
+    }
     if (command != kGetHandleCommand) return FuseRequest(request).send_error(ENOTTY);
     ::fuse_reply_ioctl(request, 0, &info->fh, sizeof(info->fh));
   };

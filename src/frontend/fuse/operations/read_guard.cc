@@ -18,6 +18,11 @@ Task<Result<ReadReply>> ReadGuard::read_file(Caller caller, uint64_t request_id,
   co_return reply;
 }
 
+Task<Result<IoctlReply>> ReadGuard::take_read_error(fuse_file_info info, pid_t thread) {
+  CO_RETURN_IF_ERROR(errors_.take_close_error({info.fh}, thread));
+  co_return IoctlReply();
+}
+
 Task<Status> ReadGuard::flush_file(fuse_file_info info, pid_t thread) {
   const Status read_status = errors_.take_close_error({info.fh}, thread);
   CO_RETURN_IF_ERROR(co_await write_guard_.flush_file(info, thread));

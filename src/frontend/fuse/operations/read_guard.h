@@ -15,6 +15,8 @@ class ReadGuard {
 
   Task<Result<ReadReply>> read_file(Caller caller, uint64_t request_id, fuse_file_info info,
                                     uint64_t offset, uint64_t length);
+  /// Serves `kTakeReadErrorCommand`.
+  Task<Result<IoctlReply>> take_read_error(fuse_file_info info, pid_t thread);
   Task<Status> flush_file(fuse_file_info info, pid_t thread);
   Task<Status> release_file(fuse_file_info info);
 
