@@ -68,8 +68,11 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
     cached_length = copy_cached_bytes(connection->get_blocks(), *file, offset, length, cursor);
     if (cached_length > 0) connection->record_hit(id, offset, cached_length);
   }
-  const TransferResult result = transfer_data(
-      *connection, {id, file_.handle, offset + cached_length, length - cached_length}, cursor);
+  const ipc::Request request = {.file = id,
+                                .handle = file_.handle,
+                                .offset = offset + cached_length,
+                                .length = length - cached_length};
+  const TransferResult result = transfer_data(*connection, request, cursor);
   if (result.error == ipc::kUseMount) return kUseMount;
   if (result.error == 0 && !is_verified) verified_lease_ = lease;
   // A short count would pass for the end of the file, and the next read may not repeat the error.

@@ -128,7 +128,8 @@ int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t off
     if (result != kUseMount) return result;
   }
   const auto read_bytes = [&] { return ::pread(descriptor, buffer, length, offset); };
-  return call_kernel([&] { return client::read_through_kernel(descriptor, &segment, 1, offset, read_bytes); });
+  return call_kernel(
+      [&] { return client::read_through_kernel(descriptor, &segment, 1, offset, read_bytes); });
 }
 
 int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset) {

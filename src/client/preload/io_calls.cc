@@ -37,8 +37,8 @@ ssize_t read_buffer(int descriptor, void* buffer, size_t length, std::optional<i
                     auto forward) {
   const iovec segment = {buffer, length};
   return run_read(
-      descriptor, &segment, 1, offset, [&] { return read_segments(descriptor, {&segment, 1}, offset); },
-      forward);
+      descriptor, &segment, 1, offset,
+      [&] { return read_segments(descriptor, {&segment, 1}, offset); }, forward);
 }
 
 }  // namespace

@@ -78,8 +78,16 @@ struct HelloMessage {
                    .msg_controllen = control.size()};
 };
 
+// NOLINTNEXTLINE(performance-enum-size): it fills the word of `Request::flags`.
+enum class Operation : uint32_t {
+  /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer.
+  kRead,
+};
+
 /// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.
 struct Request {
+  Operation operation = Operation::kRead;
+  uint32_t flags = 0;  ///< Their meaning depends on `operation`.
   FileId file;
   uint64_t handle = 0;  ///< That of a descriptor of the mount.
   uint64_t offset = 0;

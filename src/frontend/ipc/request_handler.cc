@@ -3,8 +3,11 @@
 #include "fs/cache/file_cache.h"
 
 namespace mayfly::ipc {
+namespace {
 
-Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer) {
+Task<Reply> refuse_request() { co_return Reply{kUseMount}; }
+
+Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer) {
   const FileHandle handle{request.handle};
   if (request.length > std::min<uint64_t>(buffer.size(), kMaxIoSize) ||
       request.offset > kMaxFileSize || !context.kernel_files.has_handle(request.file, handle) ||
@@ -24,6 +27,16 @@ Task<Reply> handle_request(const Context& context, Request request, std::span<st
       handle, data->length > 0 ? request.offset + data->length : 0);
   context.cache.export_file(request.file);
   co_return Reply{.length = data->length};
+}
+
+}  // namespace
+
+Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer) {
+  switch (request.operation) {
+    case Operation::kRead:
+      return serve_read(context, request, buffer);
+  }
+  return refuse_request();
 }
 
 }  // namespace mayfly::ipc
