@@ -21,3 +21,7 @@ State: open
 - **Evidence:** Linux 6.1: `filemap_read` (`mm/filemap.c`) copies an unlocked page after its last request, so no
   reply can fail it; `truncate_inode_partial_folio` zeroes that page; `fuse_file_mmap` gives `ENODEV` for a
   shared mapping of a direct descriptor.
+  The zeros beside a shrinking truncate are those of a local disk: the same loop of `pwrite`, `ftruncate` and `pread` gave zeros in 78
+  of 3.0 million reads on this machine's root file system, and in 927 of 1.3 million on tmpfs. For an extension, `filemap_read` takes
+  its pages before it loads the size. The only sign of that reference is a failed `POSIX_FADV_DONTNEED`, which a mapping causes too,
+  and which an invalidation hides. `fuse_notify_store` cannot fill the page first: it raises the size before it copies.

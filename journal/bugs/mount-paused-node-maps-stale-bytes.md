@@ -18,7 +18,9 @@ State: open
 - **Cost:** a sync of a file that an evicted node had open waits for up to 500 ms.
 - **Failed attempts:** reasoned and rejected. A second process with the FUSE device could drop the pages of a stopped daemon,
   but a frozen cgroup or virtual machine pauses it too, and the program can resume first. A `close` that waits for the paused
-  node, or fails, would let one pause stop the job.
+  node, or fails, would let one pause stop the job. From Linux 6.16, a cut-off node could answer writebacks early from a spool, which lets
+  it drop its dirty pages. But pinned pages are dirty, so beyond 16 MiB that would trade stale bytes, in pages that both nodes have written, for
+  [lost transfers](mount-pinned-pages-dropped.md).
 - **Evidence:** a load from a mapped page runs no kernel code, and FUSE gives a page no expiry time. `fuse_launder_folio`
   (`fs/fuse/file.c`) waits for the reply to each dirty page, and `invalidate_inode_pages2_range` (`mm/truncate.c`) takes the
   pages in order.

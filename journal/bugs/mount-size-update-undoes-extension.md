@@ -22,3 +22,7 @@ State: open
   lost stores.
   Failing the write whatever its process has mapped gave `EIO` to programs that only write, read and truncate. Never borrowing
   the lock would fail a hidden `lseek` after every truncate on another node, since that call holds it.
+- **Evidence:** Linux 6.1: `fuse_change_attributes` (`fs/fuse/inode.c`) releases `fi->lock` between `i_size_write` and
+  `truncate_pagecache`, and takes no inode lock. That truncate waits for the page that `fuse_fill_write_pages` keeps locked until the
+  reply, so the reply cannot wait for it. A later store sends no request, and `truncate_inode_pages_range` discards a dirty page without
+  one. Only `fuse_read_update_size` lowers the size without a truncate, and any concurrent reply makes it do nothing.

@@ -61,6 +61,13 @@ Task<Result<bool>> may_have_readers(Client& client, FileState& file, Duration ti
 
 Task<Status> request_mount_updates(Client& client, FileState& file, MountAction action,
                                    Duration timeout) {
+  // The primary calls no mount if the sender is the only writer. Unlike an application, the daemon
+  // itself does not read through the kernel, which would wait for the writebacks.
+  const CallingProcess process = co_await CurrentProcess();
+  if (action == MountAction::kWriteBack && process.get_session_id == nullptr) {
+    const FileCache::MountHandler& handler = client.cache.get_mount_handler();
+    if (handler) co_await handler({file.get_id(), action});
+  }
   FileActivity& activity = file.get_activity();
   // Without a writable handle, the counts may have been reset since the change.
   const bool follows_changes =

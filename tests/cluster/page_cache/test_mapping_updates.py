@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 
@@ -92,6 +93,32 @@ def test_msync_fails_for_a_store_into_an_unsynced_extension(directories, paths, 
         _, address = mapper.call(open_mapping)
         write_unclosed(paths[0], bytes(1000), "ab")
         assert mapper.call(store_and_try_sync, address, 200, b"data") == errno.EIO
+
+
+def store_and_try_release(descriptor, address, call):
+    """Returns the errno of the close of a duplicate or of an unlock, or 0."""
+    ctypes.memmove(address + 200, b"data", 4)
+    try:
+        if call == "close":
+            os.close(os.dup(descriptor))
+        else:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+@pytest.mark.xfail(KERNEL_VERSION >= (6, 17), strict=True, raises=AssertionError,
+                   reason="the writeback zeroes the page beyond the kernel's size")
+@pytest.mark.parametrize("call", ["close", "unlock"])
+def test_release_fails_for_a_store_into_an_unsynced_extension(directories, paths, write_unclosed,
+                                                              call):
+    paths[0].write_bytes(b"header")
+    with Client(directories[1]) as mapper:
+        descriptor, address = mapper.call(open_mapping)
+        mapper.call(fcntl.flock, descriptor, fcntl.LOCK_EX)
+        write_unclosed(paths[0], bytes(1000), "ab")
+        assert mapper.call(store_and_try_release, descriptor, address, call) == errno.EIO
 
 
 @pytest.mark.parametrize("is_loaded_first", [False, True])

@@ -36,7 +36,7 @@ VISIBILITY_TESTS = {
                                            "handle_of_libc"],
     "s3/test_s3_mappings.py": ["get_has_the_stores"],
     "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
-    "page_cache/test_mapping_updates.py": ["msync_fails_for_a_store", "msync_of_a_header"],
+    "page_cache/test_mapping_updates.py": ["fails_for_a_store", "msync_of_a_header"],
     "semantics/test_sync_visibility.py": ["another_nodes_sync and write-msync", "found_no_page"],
     "page_cache/test_page_cache_faults.py": ["without_a_lease"],
     "semantics/test_growing_files.py": ["each_unflushed_write and fuse"],

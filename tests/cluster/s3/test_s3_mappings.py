@@ -3,14 +3,17 @@
 import ctypes
 import os
 
+import pytest
+
 from support.posix import MIB, map_beyond_end, open_descriptor
 from support.s3 import read_object
 
 pytest_plugins = ["s3_fixtures"]
 
 
-def test_get_has_the_stores_visible_after_munmap(shared_store, s3_clients, bucket):
-    size, path = 4 * MIB, shared_store.mounts[1] / bucket / "key"
+@pytest.mark.parametrize("mapper_rank", [0, 1], ids=["same_node", "other_node"])
+def test_get_has_the_stores_visible_after_munmap(shared_store, s3_clients, bucket, mapper_rank):
+    size, path = 4 * MIB, shared_store.mounts[mapper_rank] / bucket / "key"
     path.write_bytes(bytes(size))
     for value in b"abc":
         with open_descriptor(path, os.O_RDWR) as descriptor:

@@ -33,6 +33,7 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
   if (lock.range.type != LockType::kExclusive) {
     if (is_unlock) co_await discard_fenced_stores(file);
     prepared = co_await page_cache_.write_back_file(file.id);
+    co_await page_cache_.check_omitted_tail(file.id, /*has_inode_lock=*/false);
     if (prepared) prepared = co_await page_cache_.take_writeback_error(file);
     const bool is_modified = page_cache_.get_mapped_pages().take_modification(file.id);
     if (prepared && is_modified && keeps_presence_lock(file.id, lock)) {

@@ -179,7 +179,7 @@ Task<Result<IoctlReply>> FileOperations::set_append_mode(Caller caller, fuse_fil
 
 Task<Status> FileOperations::sync_file(fuse_file_info info) {
   co_await page_cache_.recover_dropped_pages(get_file(info).id);
-  co_await page_cache_.check_omitted_tail(get_file(info).id);
+  co_await page_cache_.check_omitted_tail(get_file(info).id, /*has_inode_lock=*/true);
   CO_RETURN_IF_ERROR(co_await sync_handle(info));
   co_return co_await page_cache_.propagate_writes(get_file(info).id);
 }
@@ -200,7 +200,10 @@ Task<> FileOperations::mark_killed_writer(KernelFile file, ThreadState state, bo
 
 Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   using enum WriterProcesses::FlushCause;
-  if (get_file(info).is_read_write) co_await page_cache_.recover_dropped_pages(get_file(info).id);
+  if (get_file(info).is_read_write) {
+    co_await page_cache_.recover_dropped_pages(get_file(info).id);
+    co_await page_cache_.check_omitted_tail(get_file(info).id, /*has_inode_lock=*/false);
+  }
   const auto [cause, state] = co_await writers_.classify_flush({info.fh}, thread);
   if (is_killed(state))
     co_await mark_killed_writer(get_file(info), state, cause == kKilledSyncedWriter);

@@ -94,8 +94,9 @@ class PageCache {
   Task<> recover_dropped_pages(FileId file, ByteRange range = {0, kMaxFileSize});
 
   /// Records a failed writeback if the kernel has omitted a store beyond its size from the last
-  /// one. The caller of the request holds the inode lock, so no `write` has put bytes there.
-  Task<> check_omitted_tail(FileId file);
+  /// one. It takes the inode lock unless the caller of the request has it, so that no `write` has
+  /// put bytes there.
+  Task<> check_omitted_tail(FileId file, bool has_inode_lock);
 
   /// Returns the error of a writeback since `file` was opened, or since `take_writeback_error`.
   Status check_writebacks(KernelFile file) const;

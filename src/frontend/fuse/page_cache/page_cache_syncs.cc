@@ -51,11 +51,13 @@ Task<Status> PageCache::apply_changes(FilePointer cached, FileChanges changes) {
   co_return co_await apply_external_write({file, changes.min_size, changes.min_size});
 }
 
-Task<> PageCache::check_omitted_tail(FileId file) {
+Task<> PageCache::check_omitted_tail(FileId file, bool has_inode_lock) {
   std::optional<MappedPages::OmittedTail> tail = mapped_pages_.take_omitted_tail(file);
   if (!tail || does_writeback_zero_pages()) co_return;
   const FilePointer cached = files_.at(file);
-  const Status status = co_await inspect_tail(cached, *std::move(tail));
+  const auto inspect = [&] { return inspect_tail(cached, *std::move(tail)); };
+  const Status status = co_await (
+      has_inode_lock ? inspect() : descriptors_.run_with_inode_lock(file, std::cref(inspect)));
   if (!status) record_writeback_error(*cached, status.get_error());
 }
 
