@@ -16,6 +16,7 @@
 #include "fs/io/write_behind.h"
 #include "node/node.h"
 #include "runtime/tcp/tcp_transport.h"
+#include "staging/archive/change_fence.h"
 #include "staging/archive/posix_archive.h"
 #include "staging/archive/thread_pool.h"
 #include "staging/job/plan_holders.h"
@@ -162,6 +163,7 @@ class DataServer {
         ArchiveThrottleOptions{options_.settings.archive_limits,
                                get_staging_concurrency(get_budget().staging_bytes),
                                get_application_io_count});
+    lease_gate_.emplace(*executor_, *membership_);
     staging_.emplace(StagingEnvironment{
         .executor = *executor_,
         .endpoint = *endpoint_,
@@ -183,7 +185,8 @@ class DataServer {
         .notify_supervisor =
             [this](SupervisorNotice notice) { send_to_supervisor(std::move(notice)); },
         .get_application_io_count = get_application_io_count,
-        .io_timeout = options_.settings.io_timeout});
+        .io_timeout = options_.settings.io_timeout,
+        .lease_gate = &*lease_gate_});
   }
 
   void send_to_supervisor(const DataProcessMessage& message) const {
@@ -321,6 +324,7 @@ class DataServer {
   std::optional<Node> node_;
   std::unique_ptr<FileSystem> write_behind_;
   std::unique_ptr<FileSystem> charging_file_system_;
+  std::optional<staging::NodeLeaseGate> lease_gate_;
   std::optional<ArchiveThrottle> archive_throttle_;
   std::optional<StagingService> staging_;
   std::unique_ptr<FuseServer> fuse_server_;

@@ -17,6 +17,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "staging/archive/change_fence.h"
 #include "staging/archive/change_time.h"
 #include "staging/archive/path_revalidator.h"
 #include "staging/precopy/hidden_names.h"
@@ -91,8 +92,8 @@ bool is_lookup_error(int code) {
   return code == ENOENT || code == ESTALE || code == ENOTDIR || code == EACCES;
 }
 
-Result<FileDescriptor> open_path(const std::string& path, int flags, uint32_t mode = 0) {
-  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
+Result<FileDescriptor> open_path(const std::string& path, int flags) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC)));
   RETURN_IF_ERROR(check_call(file.get(), "open"));
   return file;
 }
@@ -107,14 +108,6 @@ Result<FileDescriptor> open_for_reading(const std::string& path) {
   ASSIGN_OR_RETURN(const ArchiveAttributes attributes, fetch_attributes(inode.get(), ""));
   if (attributes.type != EntryType::kRegular) return file;
   return open_path(fmt::format("/proc/self/fd/{}", inode.get()), O_RDONLY);
-}
-
-Status change_mode(int descriptor, uint32_t mode) {
-  return check_call(::fchmod(descriptor, mode), "chmod");
-}
-
-Status change_mtime(int descriptor, int64_t mtime_ns) {
-  return check_call(::futimens(descriptor, make_file_times(mtime_ns).data()), "utimens");
 }
 
 /// Only the owner may change a mode or an mtime. Network file systems refuse with either code.
@@ -150,8 +143,13 @@ class PosixFile final : public ArchiveFile {
     return fetch_attributes(file_.get(), "", true);
   }
 
-  Status set_mode(uint32_t mode) override { return change_mode(file_.get(), mode); }
-  Status set_mtime(int64_t mtime_ns) override { return change_mtime(file_.get(), mtime_ns); }
+  Status set_mode(uint32_t mode) override {
+    return check_call(::fchmod(file_.get(), mode), "chmod");
+  }
+
+  Status set_mtime(int64_t mtime_ns) override {
+    return check_call(::futimens(file_.get(), make_file_times(mtime_ns).data()), "utimens");
+  }
 
   Status set_size(uint64_t size) override {
     return check_call(::ftruncate(file_.get(), static_cast<off_t>(size)), "truncate");
@@ -289,11 +287,7 @@ class PosixArchive final : public Archive {
   }
 
   Status set_mtime(const std::string& path, int64_t mtime_ns) override {
-    const auto times = make_file_times(mtime_ns);
-    return call_on_paths(
-        "utimens",
-        [&] { return ::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW); },
-        path);
+    return change_mtime(path, mtime_ns, AT_SYMLINK_NOFOLLOW);
   }
 
   Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path, OpenMode mode) override {
@@ -310,14 +304,17 @@ class PosixArchive final : public Archive {
   Result<std::unique_ptr<ArchiveFile>> create_file(const std::string& path,
                                                    uint32_t mode) override {
     const ClearedUmask cleared_umask;
-    ASSIGN_OR_RETURN(
-        FileDescriptor file,
-        use_paths([&] { return open_path(path, O_RDWR | O_CREAT | O_EXCL, mode); }, path));
+    FileDescriptor file;
+    const auto create = [&](const char* name) {
+      file.reset(TEMP_FAILURE_RETRY(::open(name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode)));
+      return file.get();
+    };
+    RETURN_IF_ERROR(change_path("open", create, path));
     return std::make_unique<PosixFile>(std::move(file));
   }
 
   Status set_mode(const std::string& path, uint32_t mode) override {
-    return call_on_paths("chmod", [&] { return ::chmod(path.c_str(), mode); }, path);
+    return change_path("chmod", [&](const char* name) { return ::chmod(name, mode); }, path);
   }
 
   Result<bool> would_lose_setgid(const std::string& path) override {
@@ -338,17 +335,19 @@ class PosixArchive final : public Archive {
   }
 
   Status make_symlink(const std::string& path, const std::string& target) override {
-    return call_on_paths("symlink", [&] { return ::symlink(target.c_str(), path.c_str()); }, path);
+    return change_path(
+        "symlink", [&](const char* name) { return ::symlink(target.c_str(), name); }, path);
   }
 
   Status make_link(const std::string& path, const std::string& new_path) override {
-    return call_on_paths(
-        "link", [&] { return ::link(path.c_str(), new_path.c_str()); }, path, new_path);
+    return change_path(
+        "link", [&](const char* name) { return ::link(name, new_path.c_str()); }, path, new_path);
   }
 
   Status rename_file(const std::string& path, const std::string& new_path) override {
-    return call_on_paths(
-        "rename", [&] { return ::rename(path.c_str(), new_path.c_str()); }, path, new_path);
+    return change_path(
+        "rename", [&](const char* name) { return ::rename(name, new_path.c_str()); }, path,
+        new_path);
   }
 
   Status unlink_file(const std::string& path) override {
@@ -358,8 +357,8 @@ class PosixArchive final : public Archive {
   Status make_directory(const std::string& path, std::optional<uint32_t> mode) override {
     std::optional<ClearedUmask> cleared_umask;
     if (mode) cleared_umask.emplace();
-    return call_on_paths(
-        "mkdir", [&] { return ::mkdir(path.c_str(), mode.value_or(ACCESSPERMS)); }, path);
+    return change_path(
+        "mkdir", [&](const char* name) { return ::mkdir(name, mode.value_or(ACCESSPERMS)); }, path);
   }
 
   Status remove_directory(const std::string& path) override {
@@ -384,10 +383,10 @@ class PosixArchive final : public Archive {
     ASSIGN_OR_RETURN(const FileDescriptor directory,
                      use_paths([&] { return open_path(path, O_RDONLY | O_DIRECTORY); }, path));
     if (update.mode) {
-      RETURN_IF_ERROR(ignore_missing_ownership(change_mode(directory.get(), *update.mode)));
+      RETURN_IF_ERROR(ignore_missing_ownership(set_mode(path, *update.mode)));
     }
     if (update.mtime_ns) {
-      RETURN_IF_ERROR(ignore_missing_ownership(change_mtime(directory.get(), *update.mtime_ns)));
+      RETURN_IF_ERROR(ignore_missing_ownership(change_mtime(path, *update.mtime_ns, 0)));
     }
     return check_call(::fsync(directory.get()), "fsync of the directory");
   }
@@ -411,6 +410,21 @@ class PosixArchive final : public Archive {
   /// As `use_paths`, for a system call that sets errno.
   Status call_on_paths(std::string_view name, auto call, const auto&... paths) {
     return use_paths([&] { return check_call(call(), name); }, paths...);
+  }
+
+  /// As `call_on_paths`, for a call that can change a directory. Removals are not fenced: they find
+  /// only the temporary entries that a cancelled attempt has to remove.
+  Status change_path(std::string_view name, staging::PathCall call, const std::string& path,
+                     const auto&... other_paths) {
+    return call_on_paths(
+        name, [&] { return staging::ChangeFence::run_call(path, call); }, path, other_paths...);
+  }
+
+  Status change_mtime(const std::string& path, int64_t mtime_ns, int flags) {
+    const auto times = make_file_times(mtime_ns);
+    return change_path(
+        "utimens",
+        [&](const char* name) { return ::utimensat(AT_FDCWD, name, times.data(), flags); }, path);
   }
 
   PathRevalidator revalidator_;

@@ -17,7 +17,14 @@ Attempt::Attempt(const StagingEnvironment& environment, Job job, Lineage lineage
     : environment_(environment),
       job_(std::move(job)),
       lineage_(std::move(lineage)),
-      lease_(environment.membership.get_lease_id()) {}
+      lease_(environment.membership.get_lease_id()),
+      lease_term_(environment.lease_gate != nullptr ? environment.lease_gate->refresh_term() : 0) {}
+
+void Attempt::fence_archive_changes(ChangeFence::Confirmation confirm) {
+  if (environment_.lease_gate == nullptr || change_fence_) return;
+  change_fence_ = std::make_unique<ChangeFence>(environment_.executor, *environment_.lease_gate,
+                                                lease_term_, std::move(confirm));
+}
 
 std::string Attempt::get_archive_path(std::string_view path) const {
   return join_path(job_.transfer.archive_directory, path);

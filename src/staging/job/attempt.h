@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "staging/archive/change_fence.h"
 #include "staging/transfer/environment.h"
 #include "staging/transfer/messages.h"
 
@@ -51,6 +52,7 @@ class Attempt : public ListHook {
   template <typename Function>
   auto call_open_file(Function function, uint64_t byte_count = 0) const {
     auto call = [this, function = std::move(function)]() mutable {
+      const ChangeFence::Scope scope(change_fence_.get());
       auto value = function(environment_.archive);
       if constexpr (kIsResult<decltype(value)>) {
         if (!value) value = classify_error(value.get_error());
@@ -65,6 +67,9 @@ class Attempt : public ListHook {
     }
     return throttle.run_function({ArchivePriority::kForeground, byte_count}, std::move(call));
   }
+
+  /// Puts the later calls of the archive behind a `ChangeFence` that uses `confirm`.
+  void fence_archive_changes(ChangeFence::Confirmation confirm);
 
   /// Fails if the transfer's mount is missing on this node. It blocks.
   Status check_mount() const;
@@ -112,6 +117,8 @@ class Attempt : public ListHook {
   const Job job_;
   const Lineage lineage_;
   const LeaseId lease_;
+  const uint64_t lease_term_;
+  std::unique_ptr<ChangeFence> change_fence_;
   mutable bool is_revoked_ = false;
   size_t name_change_count_ = 0;
   bool is_abandoned_ = false;

@@ -18,6 +18,10 @@ namespace mayfly {
 
 class ImportControl;
 
+namespace staging {
+class NodeLeaseGate;
+}
+
 /// What staging uses of its node. The referenced objects must outlive the `StagingService`.
 struct StagingEnvironment {
   Executor& executor;
@@ -48,6 +52,8 @@ struct StagingEnvironment {
   std::function<uint64_t()> get_application_io_count = [] { return 0; };
   std::string host_name = get_local_host_name();
   Duration io_timeout = 60s;  ///< Bounds each wait of an application's call for a checkpoint.
+  /// Fences the calls of the POSIX archive. Null for any other.
+  staging::NodeLeaseGate* lease_gate = nullptr;
 };
 
 /// Returns the number of files that a node copies at once, which is also a suitable thread count.

@@ -34,6 +34,15 @@ class RetryPolicy {
   size_t other_retries_ = 1;
 };
 
+Task<Status> confirm_after_lease_lapse(WorkerContext& context, Attempt& attempt) {
+  CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+  // One of two members is replaced without an eviction: a worker by the coordinator, and a
+  // coordinator by the client.
+  if (context.environment.membership.get_view().get_member_count() > 2) co_return {};
+  CO_RETURN_IF_ERROR(co_await context.publisher.publish_events(attempt, {}));
+  co_return co_await context.publisher.confirm_client(attempt);
+}
+
 }  // namespace
 
 Worker::Worker(const StagingEnvironment& environment)
@@ -67,6 +76,7 @@ std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt, FileSystem& file
 
 Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
   CO_RETURN_IF_ERROR(attempt.check_active());
+  attempt.fence_archive_changes([&] { return confirm_after_lease_lapse(context_, attempt); });
   // Another host may have replaced a directory just before the job began.
   if (std::exchange(last_job_, attempt.get_job().id) != attempt.get_job().id)
     context_.environment.archive.discard_cached_names();

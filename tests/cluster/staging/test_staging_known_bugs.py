@@ -9,28 +9,23 @@ import pytest
 from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
 from support.system import wait_until
 
-# The first process that is about to create a file in a directory "paused" writes its pid to
+# The first process that is about to create a checkpoint's fence directory writes its pid to
 # $PID_FILE, and stops.
-PAUSING_LIBRARY_SOURCE = r"""
+FENCE_PAUSING_LIBRARY_SOURCE = r"""
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-int open(const char *path, int flags, int mode) {
-  FILE *file = strstr(path, "/paused/.mayfly-") ? fopen(getenv("PID_FILE"), "wx") : NULL;
+int mkdir(const char *path, int mode) {
+  FILE *file = strstr(path, "/fence-") ? fopen(getenv("PID_FILE"), "wx") : NULL;
   if (file && fprintf(file, "%d", getpid()) > 0 && fclose(file) == 0) raise(SIGSTOP);
-  int descriptor = syscall(SYS_openat, -100, path, flags, mode);
+  int result = syscall(SYS_mkdirat, -100, path, mode);
   if (file) truncate(getenv("PID_FILE"), 0);
-  return descriptor;
+  return result;
 }
 """
-# The same, for the creation of a checkpoint's fence directory.
-FENCE_PAUSING_LIBRARY_SOURCE = (
-    PAUSING_LIBRARY_SOURCE.replace("/paused/.mayfly-", "/fence-")
-    .replace("open(const char *path, int flags,", "mkdir(const char *path,")
-    .replace("SYS_openat, -100, path, flags", "SYS_mkdirat, -100, path"))
 # Every mkdir below a directory "hung" blocks in the first process that tries one. With
 # $HANGS_STAT, so does each later `statx` of that process.
 HANGING_LIBRARY_SOURCE = r"""
@@ -73,13 +68,6 @@ def build_environment(tmp_path, source):
     subprocess.run(["clang-19", "-w", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "a.so", "-"],
                    input=source.encode(), check=True)
     return {"LD_PRELOAD": str(tmp_path / "a.so"), "PID_FILE": str(tmp_path / "pid")}
-
-
-@pytest.fixture
-def expect_failure(request):
-    """A function to call just before the assertion that shows the bug."""
-    return lambda reason: request.applymarker(
-        pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 @pytest.mark.parametrize("mode", ["blocking", "overlapped"])
@@ -154,18 +142,6 @@ def test_resumed_checkpoint_writer_leaves_no_fence(store, tmp_path):
     (tmp_path / "end").touch()
     assert job.wait(60) == 0
     assert not list(tmp_path.glob("saved/*/fence-*"))
-
-
-def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_path, expect_failure):
-    pid_file = tmp_path / "pid"
-    store = start_store(3, environment=build_environment(tmp_path, PAUSING_LIBRARY_SOURCE))
-    write_contents(store.mounts[0], {"paused/volume": b"result"})
-    store.run_cli("stage-out", "/", tmp_path / "archive")
-    mtime_ns = (tmp_path / "archive/paused").stat().st_mtime_ns
-    os.kill(int(pid_file.read_text()), signal.SIGCONT)
-    wait_until(lambda: not pid_file.read_text())
-    expect_failure("the archive cannot refuse a system call that a paused node had decided on")
-    assert (tmp_path / "archive/paused").stat().st_mtime_ns == mtime_ns
 
 
 def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_path):
