@@ -186,7 +186,8 @@ class DataServer {
             [this](SupervisorNotice notice) { send_to_supervisor(std::move(notice)); },
         .get_application_io_count = get_application_io_count,
         .io_timeout = options_.settings.io_timeout,
-        .lease_gate = &*lease_gate_});
+        .lease_gate = &*lease_gate_,
+        .has_write_behind = options_.settings.uses_write_behind});
   }
 
   void send_to_supervisor(const DataProcessMessage& message) const {

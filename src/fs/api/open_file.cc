@@ -275,11 +275,10 @@ Task<Status> OpenFile::flush(CloseState next_state, RetryLimits limits) {
 }
 
 Task<Status> OpenFile::sync(RetryLimits limits) {
-  if (state_.is_modified) {
-    file_->get_activity().syncs.closes.announce_open_handles(++client_.modification_count);
-  }
-  if (file_->activity && file_->activity->writable_handle_count > 0)
+  if (file_->activity && file_->activity->writable_handle_count > 0) {
+    file_->activity->syncs.closes.record_sync(state_, ++client_.modification_count);
     file_->activity->syncs.record_sync();
+  }
   return sync_modifications(limits);
 }
 

@@ -17,6 +17,7 @@ enum class CloseState : uint8_t {
 struct HandleState {
   CloseState close_state = CloseState::kReleased;
   bool is_modified = false;
+  uint64_t modified_serial = 0;
 };
 
 /// Tracks whether this node's writable handles of a file are still open. One that has not modified
@@ -41,18 +42,27 @@ class CloseTracker {
   }
 
   void record_modification(HandleState& state, uint64_t serial) {
-    set_state(state, {CloseState::kOpen, true});
-    set_open_state(OpenState::kOpen, serial);
+    set_state(state, {CloseState::kOpen, true, serial});
+    mark_open(serial);
+  }
+
+  /// An fsync through `state` covers the modifications through all handles.
+  void record_sync(const HandleState& state, uint64_t serial) {
+    synced_serial_ = serial;
+    unsynced_handle_count_ = 0;
+    if (state.is_modified || is_open(open_state_)) mark_open(serial);
   }
 
   void record_close(HandleState& state, CloseState next, uint64_t serial) {
-    set_state(state, {next, state.is_modified && next != CloseState::kReleased});
+    set_state(state,
+              {next, state.is_modified && next != CloseState::kReleased, state.modified_serial});
     if (state.is_modified) {
       record_append(state, 0, 0, false);
     } else {
       std::erase_if(first_appends_, [&](const Append& append) { return append.handle == &state; });
     }
     close_serial_ = serial;
+    if (unclosed_handle_count_ > 0 && is_open(open_state_)) mark_open(serial);
     // A failed open must not vouch for the handles of this node's previous process.
     if (unclosed_handle_count_ > 0 || open_serial_ == 0) return;
     const bool has_changed = set_open_state(
@@ -79,8 +89,7 @@ class CloseTracker {
 
   /// Counts all unreleased handles as open. Returns whether that changes the `OpenState`.
   bool announce_open_handles(uint64_t serial) {
-    return has_modified_handles() ? set_open_state(OpenState::kOpen, serial)
-                                  : has_handles() && reopen_file(serial);
+    return has_modified_handles() ? mark_open(serial) : has_handles() && reopen_file(serial);
   }
 
   bool has_unreported_open() const { return reopen_serial_ > reported_serial_; }
@@ -114,12 +123,18 @@ class CloseTracker {
       handle_count_ += increment;
       if (counted.is_modified) modified_handle_count_ += increment;
       if (counted.close_state == CloseState::kConfirmed) return;
+      if (counted.modified_serial > synced_serial_) unsynced_handle_count_ += increment;
       const bool is_unclosed = counted.is_modified && counted.close_state == CloseState::kOpen;
       (is_unclosed ? unclosed_handle_count_ : unconfirmed_handle_count_) += increment;
     };
     add_handle(state, -1);
     add_handle(next, 1);
     state = next;
+  }
+
+  bool mark_open(uint64_t serial) {
+    return set_open_state(unsynced_handle_count_ > 0 ? OpenState::kOpenUnsynced : OpenState::kOpen,
+                          serial);
   }
 
   bool reopen_file(uint64_t serial) {
@@ -130,7 +145,7 @@ class CloseTracker {
 
   bool set_open_state(OpenState open_state, uint64_t serial) {
     if (open_state_ == open_state) return false;
-    if (open_state_ == OpenState::kOpen || open_state == OpenState::kOpen) awaited_serial_ = serial;
+    if (is_open(open_state_) || is_open(open_state)) awaited_serial_ = serial;
     open_state_ = open_state;
     open_serial_ = serial;
     return true;
@@ -140,6 +155,8 @@ class CloseTracker {
   int modified_handle_count_ = 0;
   int unclosed_handle_count_ = 0;
   int unconfirmed_handle_count_ = 0;  ///< With the open ones that are unmodified.
+  int unsynced_handle_count_ = 0;  ///< Modified since the last fsync, and not confirmed as closed.
+  uint64_t synced_serial_ = 0;
   uint64_t close_serial_ = 0;
   uint64_t open_serial_ = 0;
   uint64_t awaited_serial_ = 0;  ///< Of the last change that a close or fsync must report.

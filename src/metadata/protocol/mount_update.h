@@ -25,6 +25,7 @@ struct MountUpdate {
   FileId file;
   MountAction action = MountAction::kWriteBack;
   FileChanges changes;
+  bool may_be_inode_locked = false;  ///< The holder of the kernel's inode lock awaits this update.
 };
 
 /// A mount's reply to a `MountUpdate`.

@@ -10,9 +10,14 @@ inline constexpr uint64_t kCreationSerial = 1;
 /// Whether a node's writable handles of a file are open.
 enum class OpenState : uint8_t {
   kUnknown,  ///< An unmodified one is, or a descriptor that may have a duplicate has been closed.
-  kOpen,     ///< One that has modified the file is.
+  kOpen,     ///< One that has modified the file is, and an fsync has followed its modifications.
   kClosed,
+  kOpenUnsynced,  ///< As `kOpen` without the fsync. The close of a duplicate may have followed.
 };
+
+inline bool is_open(OpenState state) {
+  return state == OpenState::kOpen || state == OpenState::kOpenUnsynced;
+}
 
 /// What a writer's node knows about its modifications of one file and the closes and fsyncs that
 /// followed them. The serial numbers increase on each node, so reports may arrive in any order.

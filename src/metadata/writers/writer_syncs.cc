@@ -27,7 +27,7 @@ bool erase_eviction(Inode& inode, NodeId node) {
 
 /// Applies the report of a node that has returned. Returns whether that has cleared a record.
 bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
-  if (report.open_serial == 0 || report.open_state == OpenState::kOpen) return false;
+  if (report.open_serial == 0 || is_open(report.open_state)) return false;
   const bool was_unclosed = std::erase(inode.unclosed_writers, node) > 0;
   return (!report.has_unsynced_writes && erase_eviction(inode, node)) || was_unclosed;
 }
@@ -35,6 +35,14 @@ bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
 void record_eviction(Inode& inode, std::vector<NodeId>& nodes, NodeId node) {
   if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
   ++inode.kill_count;
+}
+
+/// Records the handles in `state` that an evicted `node` has, and that have no announced writes.
+void record_open_handles(Inode& inode, NodeId node, OpenState state) {
+  if (is_open(state) && is_bug_planted("open_state_not_reported")) state = OpenState::kUnknown;
+  if (is_open(state)) record_eviction(inode, inode.unclosed_writers, node);
+  if (state == OpenState::kUnknown || state == OpenState::kOpenUnsynced)
+    record_eviction(inode, inode.unconfirmed_writers, node);
 }
 
 bool has_death_after_sync(const Inode& inode) {
@@ -140,9 +148,7 @@ bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& rep
       report.synced_serial > 0 && report.announced_serial == 0 && erase_eviction(inode, node);
   if (!has_closed && !has_synced) return false;
   // No registration stands for the handles that the node still has.
-  if (report.open_state == OpenState::kOpen) record_eviction(inode, inode.unclosed_writers, node);
-  if (report.open_state == OpenState::kUnknown)
-    record_eviction(inode, inode.unconfirmed_writers, node);
+  record_open_handles(inode, node, report.open_state);
   return true;
 }
 
@@ -211,10 +217,8 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
     // The node may have overwritten data.
     if (inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
     record_eviction(inode, inode.lost_writers, writer.node);
-  } else if (sync.open_state == OpenState::kOpen && !is_bug_planted("open_state_not_reported")) {
-    record_eviction(inode, inode.unclosed_writers, writer.node);
-  } else if (sync.open_state != OpenState::kClosed) {
-    record_eviction(inode, inode.unconfirmed_writers, writer.node);
+  } else {
+    record_open_handles(inode, writer.node, sync.open_state);
   }
 }
 

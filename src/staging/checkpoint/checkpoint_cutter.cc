@@ -176,10 +176,10 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(
                                                &CheckpointCutter::list_inodes, this)));
   CO_RETURN_IF_ERROR(charge_.set_bytes(scan.estimate_memory_bytes()));
   is_confirming_ = true;
-  const Result<std::vector<FileId>> unwritten_files = co_await lock.confirm_lock();
+  const Result<std::vector<FileId>> unclosed_files = co_await lock.confirm_lock(triggers);
   is_confirming_ = false;
-  CO_RETURN_IF_ERROR(unwritten_files);
-  complete_entries(scan, {unwritten_files->begin(), unwritten_files->end()}, triggers);
+  CO_RETURN_IF_ERROR(unclosed_files);
+  complete_entries(scan, {unclosed_files->begin(), unclosed_files->end()});
   const Result<bool> has_marker = markers_.match_triggers(scan, triggers, latest_cut_->entries);
   const bool is_declared = has_declaration || (has_marker && *has_marker);
   if (!is_declared && !has_marker) warn("marker", has_marker.get_error().to_string());
@@ -201,17 +201,13 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(
 }
 
 /// Adds what only the round knows to `SnapshotEntry::is_unclosed` and `unsynced_serial`.
-void CheckpointCutter::complete_entries(CheckpointScan& scan, std::set<FileId> unwritten_files,
-                                        const std::vector<CutTrigger>& triggers) const {
-  if (unwritten_files.contains(FileId())) unwritten_files = scan.writable_files;
-  for (const CutTrigger& trigger : triggers) {
-    // `touch` completes its marker before it closes it.
-    if (trigger.kind == CutTrigger::Kind::kMarker) unwritten_files.erase(trigger.file);
-  }
-  if (is_bug_planted("cut_ignores_unwritten_files")) unwritten_files.clear();
+void CheckpointCutter::complete_entries(CheckpointScan& scan,
+                                        std::set<FileId> unclosed_files) const {
+  if (unclosed_files.contains(FileId())) unclosed_files = scan.writable_files;
+  if (is_bug_planted("cut_ignores_unwritten_files")) unclosed_files.clear();
   for (auto& [path, entry] : scan.entries) {
     const FileId file = entry.contents.file;
-    entry.is_unclosed |= unwritten_files.contains(file) && !checkpoint_.allows_unclosed(path);
+    entry.is_unclosed |= unclosed_files.contains(file) && !checkpoint_.allows_unclosed(path);
     if (entry.unsynced_serial == 0) continue;
     const auto earlier = latest_cut_->entries.find(path);
     const bool is_unchanged =
@@ -232,6 +228,7 @@ std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& sc
       continue;
     }
     inode.is_marker = inode.is_marker || checkpoint_.marker.is_excluded(path, false);
+    inode.needs_close_check |= !entry.is_unclosed && !checkpoint_.allows_unclosed(path);
     inode.is_unsynced = entry.unsynced_serial != 0;
     inode.protected_size = entry.contents.size;
   }

@@ -116,8 +116,7 @@ class CheckpointCutter final : public CutListener {
   Task<Result<CheckpointScan>> cut_locked_directory(DirectoryLock& lock,
                                                     const CutCondition& accepts_state);
   std::vector<WatchedInode> list_inodes(const CheckpointScan& scan) const;
-  void complete_entries(CheckpointScan& scan, std::set<FileId> unwritten_files,
-                        const std::vector<CutTrigger>& triggers) const;
+  void complete_entries(CheckpointScan& scan, std::set<FileId> unclosed_files) const;
   void warn(std::string_view topic, std::string_view text);
   Task<Status> save_before_removal(std::shared_ptr<MarkedResults> marked);
   void abandon_results(MarkedResults& marked, std::string_view cause);

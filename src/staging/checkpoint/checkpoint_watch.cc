@@ -19,7 +19,7 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
 constexpr size_t kMaxAddedInodeCount = 100'000;
-constexpr size_t kMaxUnwrittenFileCount = 16'384;
+constexpr size_t kMaxUnclosedFileCount = 16'384;
 
 /// Returns a filter that excludes at least the last component of each path that `marker` excludes.
 PathFilter make_name_filter(const PathFilter& marker) {
@@ -86,7 +86,7 @@ std::vector<CutTrigger> CheckpointWatch::list_triggers() {
     if (is_overtaken) triggers.push_back({file, kOvertake});
   }
   for (const auto& [key, marker] : started_markers_) {
-    if (marker.is_flushed) triggers.push_back({key.first, kEmptyMarker, marker.serial != serial});
+    if (marker.is_flushed) triggers.push_back({key.first, kFlushedMarker, marker.serial != serial});
   }
   for (PendingTrigger& pending : triggers_) {
     if (pending.outcome) continue;
@@ -97,12 +97,19 @@ std::vector<CutTrigger> CheckpointWatch::list_triggers() {
   return triggers;
 }
 
-Result<std::vector<FileId>> CheckpointWatch::confirm_lock(uint64_t serial,
-                                                          std::vector<FileId> unwritten_files) {
-  if (serial != round_.serial || !check_lock()) return Error{kConflict};
-  std::erase_if(unwritten_files, [this](FileId file) { return find_inode(file) == nullptr; });
-  if (unwritten_files.size() > kMaxUnwrittenFileCount) unwritten_files = {FileId()};
-  return unwritten_files;
+Task<Result<std::vector<FileId>>> CheckpointWatch::confirm_lock(ConfirmLock request,
+                                                                OpenHandles& handles) {
+  const auto needs_check = [this](FileId file) {
+    const WatchedInode* inode = find_inode(file);
+    return inode != nullptr && inode->needs_close_check;
+  };
+  absl::flat_hash_set<FileId> marker_files(request.marker_files.begin(),
+                                           request.marker_files.end());
+  std::vector<FileId> files =
+      co_await handles.find_unclosed_files(needs_check, std::move(marker_files));
+  if (request.round.serial != round_.serial || !check_lock()) co_return Error{kConflict};
+  if (files.size() > kMaxUnclosedFileCount) files = {FileId()};
+  co_return files;
 }
 
 Task<Status> CheckpointWatch::watch_inodes(WatchInodes request) {
@@ -374,7 +381,7 @@ Task<> CheckpointWatch::complete_marker(CutTrigger trigger) {
       started != started_markers_.end() && started->second.serial != 0) {
     StartedMarker& marker = started->second;
     // The lock preserves the state until a duplicate of the descriptor writes or is released.
-    if (trigger.kind == CutTrigger::Kind::kEmptyMarker) {
+    if (trigger.kind == CutTrigger::Kind::kFlushedMarker) {
       marker.is_flushed = true;
       if (exempting_serial_ == round_.serial && check_lock()) co_return;
     } else if (marker.is_flushed) {
@@ -442,11 +449,10 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
     CheckpointWatch& watch = get_watch(request.round.store_path);
     return watch.watch_inodes(std::move(request));
   });
-  endpoint.handle_calls<ConfirmLock>(
-      [this](CallContext&, ConfirmLock request) -> Task<Result<std::vector<FileId>>> {
-        CheckpointWatch& watch = get_watch(request.round.store_path);
-        co_return watch.confirm_lock(request.round.serial, list_unwritten_files_());
-      });
+  endpoint.handle_calls<ConfirmLock>([this](CallContext&, ConfirmLock request) {
+    CheckpointWatch& watch = get_watch(request.round.store_path);
+    return watch.confirm_lock(std::move(request), open_handles_);
+  });
   endpoint.handle_calls<UnlockDirectory>(
       [this](CallContext&, UnlockDirectory request) -> Task<Status> {
         get_watch(request.round.store_path).unlock_directory(request);

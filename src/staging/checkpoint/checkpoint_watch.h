@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "staging/checkpoint/cut_messages.h"
+#include "staging/checkpoint/open_handles.h"
 #include "staging/checkpoint/result_tracker.h"
 #include "staging/job/attempt.h"
 
@@ -49,7 +50,7 @@ class CheckpointWatch {
   Task<Result<std::vector<CutTrigger>>> lock_directory(NodeId leader, LockDirectory request);
   Task<Result<std::vector<CutTrigger>>> complete_markers(uint64_t serial);
   Task<Status> watch_inodes(WatchInodes request);
-  Result<std::vector<FileId>> confirm_lock(uint64_t serial, std::vector<FileId> unwritten_files);
+  Task<Result<std::vector<FileId>>> confirm_lock(ConfirmLock request, OpenHandles& handles);
   void unlock_directory(const UnlockDirectory& request);
   void add_replica_part(ReplicateCut request);
   void record_saved_results(ReplicateSavedResults request);
@@ -110,7 +111,7 @@ class CheckpointWatch {
   };
   struct StartedMarker {
     uint64_t serial = 0;      ///< Of the first round that has exempted it, or 0.
-    bool is_flushed = false;  ///< A `CutTrigger::Kind::kEmptyMarker` is due.
+    bool is_flushed = false;  ///< A `CutTrigger::Kind::kFlushedMarker` is due.
   };
   using TargetKey = std::pair<FileId, std::string>;
 
@@ -186,10 +187,7 @@ class CheckpointWatches {
     listeners_[store_path] = listener;
   }
 
-  /// `list_files` returns the files of `ConfirmLock`, watched or not.
-  void set_unwritten_file_lister(std::function<std::vector<FileId>()> list_files) {
-    list_unwritten_files_ = std::move(list_files);
-  }
+  OpenHandles& get_open_handles() { return open_handles_; }
 
   /// Waits until all watches admit `mutation`, which changes no byte before `offset`.
   Task<Status> admit_mutation(WatchedMutation& mutation, uint64_t offset = UINT64_MAX);
@@ -199,7 +197,7 @@ class CheckpointWatches {
   IntrusiveList<WatchedMutation> mutations_;
   std::map<std::string, CheckpointWatch> watches_;  ///< By store path.
   std::map<std::string, CutListener*> listeners_;
-  std::function<std::vector<FileId>()> list_unwritten_files_;
+  OpenHandles open_handles_{environment_};
 };
 
 }  // namespace mayfly::staging

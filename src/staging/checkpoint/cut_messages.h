@@ -20,7 +20,8 @@ struct WatchedInode {
   std::optional<uint32_t> depth;
   bool is_marker = false;  ///< One of its names may match a `--checkpoint-marker`.
   bool is_unsynced = false;
-  uint64_t protected_size = 0;  ///< A change below this offset needs `PreserveFile`.
+  bool needs_close_check = false;  ///< The scan finds it closed, and it is not exempt.
+  uint64_t protected_size = 0;     ///< A change below this offset needs `PreserveFile`.
 
   friend bool operator==(const WatchedInode&, const WatchedInode&) = default;
 };
@@ -28,10 +29,10 @@ struct WatchedInode {
 /// An application's call that a node reports to a round.
 struct CutTrigger {
   enum class Kind : uint8_t {
-    kMarker,       ///< It has completed `file`, a possible marker, or has renamed that directory.
-    kEmptyMarker,  ///< It has closed an unwritten descriptor, whose duplicate may still write.
-    kRelease,      ///< It has released a synced handle. No round gets this kind.
-    kStart,        ///< It would make a marker visible, and waits for `CompleteMarkers`.
+    kMarker,         ///< It has completed `file`, a possible marker, or has renamed that directory.
+    kFlushedMarker,  ///< It has closed a descriptor, whose duplicate may still write.
+    kRelease,        ///< It has released a synced handle. No round gets this kind.
+    kStart,          ///< It would make a marker visible, and waits for `CompleteMarkers`.
     /// It has changed the directory after a read of the incomplete marker `file` on its node, or,
     /// without a `file`, after a failed round.
     kOvertake,
@@ -78,8 +79,8 @@ struct WatchInodes {
   std::vector<WatchedInode> inodes;
 };
 
-/// Ends the scan. Fails like `WatchInodes`. The reply has the watched files that are open for
-/// writing, and have been neither written, synced nor closed through that handle. If there are too
+/// Ends the scan. Fails like `WatchInodes`. The reply has the files with `needs_close_check` that
+/// `OpenHandles` finds unclosed. If there are too
 /// many, it has only `FileId()`, which stands for all files with a writer.
 struct ConfirmLock {
   static constexpr std::string_view kName = "staging.ConfirmLock";
@@ -87,6 +88,9 @@ struct ConfirmLock {
   using Reply = std::vector<FileId>;
 
   RoundId round;
+  /// Those of the triggers with `CutTrigger::Kind::kMarker`. `touch` completes its marker before it
+  /// closes it, and the call that waits for the round may hold the kernel's inode lock.
+  std::vector<FileId> marker_files;
 };
 
 struct UnlockDirectory {

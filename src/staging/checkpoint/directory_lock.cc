@@ -93,8 +93,12 @@ Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inod
   co_return Error{kConflict, "it keeps changing"};
 }
 
-Task<Result<std::vector<FileId>>> DirectoryLock::confirm_lock() {
-  const ConfirmLock request{round_};
+Task<Result<std::vector<FileId>>> DirectoryLock::confirm_lock(
+    const std::vector<CutTrigger>& triggers) {
+  ConfirmLock request{round_};
+  for (const CutTrigger& trigger : triggers) {
+    if (trigger.kind == CutTrigger::Kind::kMarker) request.marker_files.push_back(trigger.file);
+  }
   co_return co_await collect_replies(request);
 }
 

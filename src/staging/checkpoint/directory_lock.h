@@ -31,7 +31,7 @@ class DirectoryLock {
   Duration get_marker_wait_duration() const { return marker_wait_duration_; }
 
   /// Returns the files that the nodes list for `ConfirmLock`.
-  Task<Result<std::vector<FileId>>> confirm_lock();
+  Task<Result<std::vector<FileId>>> confirm_lock(const std::vector<CutTrigger>& triggers);
   Task<> release_lock(UnlockDirectory::Outcome outcome);
 
  private:

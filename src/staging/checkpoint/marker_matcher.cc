@@ -72,7 +72,7 @@ Result<std::set<FileId>> MarkerMatcher::select_completed_files(
   std::set<FileId> files;
   bool has_completion = false;
   for (const CutTrigger& trigger : triggers) {
-    if (trigger.kind != Kind::kMarker && trigger.kind != Kind::kEmptyMarker) continue;
+    if (trigger.kind != Kind::kMarker && trigger.kind != Kind::kFlushedMarker) continue;
     has_completion = true;
     if (!trigger.is_repeated || !is_round_overtaken) files.insert(trigger.file);
   }

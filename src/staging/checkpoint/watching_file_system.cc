@@ -12,9 +12,7 @@ using PlanQuery = std::function<Task<Result<StageOutPlan>>()>;
 class WatchingFileSystem final : public ForwardingFileSystem {
  public:
   WatchingFileSystem(FileSystem& target, CheckpointWatches& watches, PlanQuery query_plan)
-      : ForwardingFileSystem(target), watches_(watches), query_plan_(std::move(query_plan)) {
-    watches.set_unwritten_file_lister([this] { return list_unwritten_files(); });
-  }
+      : ForwardingFileSystem(target), watches_(watches), query_plan_(std::move(query_plan)) {}
 
   Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
     return run_lookup(&FileSystem::look_up, directory, std::move(name));
@@ -37,6 +35,9 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
+    // The mount knows only whether the killed process itself had unsynced writes.
+    change.marks_killed_writer |= change.marks_killed_synced_writer && is_watched({file}) &&
+                                  open_handles_.has_unsynced_writes(file);
     const bool is_touch = change.mtime_ns && !change.size;
     if (is_touch) co_await start_marker({file});
     Result<Attributes> result =
@@ -187,16 +188,18 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    return run_write(handle, offset, true, [=, this, &mask] {
-      return get_target().write_masked_bytes(handle, offset, bytes, mask);
-    });
+    return run_write(
+        handle, offset, true,
+        [=, this, &mask] { return get_target().write_masked_bytes(handle, offset, bytes, mask); },
+        /*is_writeback=*/true);
   }
 
   Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
                              WriteCondition condition) override {
-    return run_write(handle, offset, !bytes.empty(), [=, this] {
-      return get_target().write_file_if(handle, offset, bytes, condition);
-    });
+    return run_write(
+        handle, offset, !bytes.empty(),
+        [=, this] { return get_target().write_file_if(handle, offset, bytes, condition); },
+        /*is_writeback=*/condition.mask != nullptr);
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
@@ -216,20 +219,24 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> flush_file(FileHandle handle) override {
+    open_handles_.record_flush(handle);
     return run_sync(&FileSystem::flush_file, handle, SyncKind::kFlush);
   }
 
   Task<Status> flush_last_descriptor(FileHandle handle) override {
+    open_handles_.record_last_close(handle);
     return run_sync(&FileSystem::flush_last_descriptor, handle, SyncKind::kComplete);
   }
 
   Task<Status> sync_file(FileHandle handle) override {
     if (const auto found = handles_.find(handle); found != handles_.end())
       adopt_writes(found->second);
+    open_handles_.record_sync(handle);
     return run_sync(&FileSystem::sync_file, handle, SyncKind::kComplete);
   }
 
   Task<Status> close_file(FileHandle handle) override {
+    open_handles_.remove_handle(handle);
     return run_sync(&FileSystem::close_file, handle, SyncKind::kRelease);
   }
 
@@ -265,7 +272,6 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     FileId file;
     HandleState state = HandleState::kSynced;
     bool is_writer = false;
-    bool is_unwritten = false;                  ///< See `ConfirmLock`.
     std::optional<uint64_t> created_entry_key;  ///< Set if it has created the file.
   };
   using MarkedSerials = std::vector<std::pair<CheckpointWatch*, uint64_t>>;
@@ -284,15 +290,8 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   void add_handle(const OpenedFile& opened, OpenOptions options, bool is_emptied) {
     handles_[opened.handle] = {opened.attributes.id,
                                is_emptied ? HandleState::kEmptied : HandleState::kSynced,
-                               options.is_writable || is_emptied, options.is_writable};
-  }
-
-  std::vector<FileId> list_unwritten_files() const {
-    std::vector<FileId> files;
-    for (const auto& [handle, tracked] : handles_) {
-      if (tracked.is_unwritten) files.push_back(tracked.file);
-    }
-    return files;
+                               options.is_writable || is_emptied};
+    if (options.is_writable) open_handles_.add_handle(opened.handle, opened.attributes.id);
   }
 
   /// Returns the watches whose removals may wait for results, with their latest rounds.
@@ -416,31 +415,33 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   template <typename Call>
-  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, bool has_data,
-                                       Call call) {
-    return has_watches() ? watch_write(handle, offset, has_data, std::move(call)) : call();
+  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, bool has_data, Call call,
+                                       bool is_writeback = false) {
+    return has_watches() ? watch_write(handle, offset, has_data, is_writeback, std::move(call))
+                         : call();
   }
 
   template <typename Call>
   std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, bool has_data,
-                                         Call call) {
+                                         bool is_writeback, Call call) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
     const FileId file = found->second.file;
+    open_handles_.begin_write(handle, is_writeback);
     if (found->second.state != HandleState::kWritten) {
       found->second.state = has_data ? HandleState::kWritten : HandleState::kEmptied;
       co_await start_marker({file});
     }
     auto result = co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
-    // From here on, the inode shows that the file is unclosed.
-    if (const auto written = handles_.find(handle); result && has_data && written != handles_.end())
-      written->second.is_unwritten = false;
+    open_handles_.end_write(handle, is_writeback, result && has_data);
     co_return result;
   }
 
   /// An fsync covers the writes of all handles of its file.
   void adopt_writes(TrackedHandle& synced) {
-    if (synced.state == HandleState::kWritten || !is_watched({synced.file})) return;
+    if (!is_watched({synced.file})) return;
+    open_handles_.record_file_sync(synced.file);
+    if (synced.state == HandleState::kWritten) return;
     for (auto& [handle, other] : handles_) {
       if (&other == &synced || other.file != synced.file || other.state != HandleState::kWritten)
         continue;
@@ -455,16 +456,17 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const auto call = [&] { return (get_target().*method)(handle); };
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
-    const auto [file, state, is_writer, is_unwritten, created_entry_key] = found->second;
+    const auto [file, state, is_writer, created_entry_key] = found->second;
     found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
-    found->second.is_unwritten = is_unwritten && kind == SyncKind::kFlush;
     if (releases_handle) handles_.erase(found);
     if (created_entry_key && (state == kWritten || state == kEmptied))
       record_new_entry(get_marked_serials(), *created_entry_key);
     CO_RETURN_IF_ERROR(co_await run_mutation(WatchedMutation({file}), kNoOffset, call));
     if (state == kWritten || state == kEmptied) {
-      const bool is_complete = state == kWritten || releases_handle;
-      co_await complete_marker({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});
+      const bool is_complete = state == kWritten ? kind != SyncKind::kFlush : releases_handle;
+      // The release follows only after this call, so the lock must outlast it.
+      if (state == kWritten && !is_complete) co_await start_marker({file});
+      co_await complete_marker({file, is_complete ? Kind::kMarker : Kind::kFlushedMarker});
     } else if (releases_handle && is_writer) {
       co_await complete_marker({file, Kind::kRelease});
     }
@@ -472,6 +474,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   CheckpointWatches& watches_;
+  OpenHandles& open_handles_ = watches_.get_open_handles();
   const PlanQuery query_plan_;
   absl::flat_hash_map<FileHandle, TrackedHandle> handles_;
 };

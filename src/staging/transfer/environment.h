@@ -54,6 +54,7 @@ struct StagingEnvironment {
   Duration io_timeout = 60s;  ///< Bounds each wait of an application's call for a checkpoint.
   /// Fences the calls of the POSIX archive. Null for any other.
   staging::NodeLeaseGate* lease_gate = nullptr;
+  bool has_write_behind = false;  ///< An application's write may return before staging sees it.
 };
 
 /// Returns the number of files that a node copies at once, which is also a suitable thread count.

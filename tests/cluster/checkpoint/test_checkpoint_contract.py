@@ -79,19 +79,51 @@ def test_recover_offers_no_revert_without_the_previous_manifest(store, run_steps
     assert "--commit previous" not in store.run_cli("recover", tmp_path / "saved").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the close of a duplicate descriptor counts as the file's close")
 def test_file_that_is_open_after_the_close_of_a_duplicate_is_unclosed(run_steps):
     result = run_steps("write_duplicate:part:half", "sleep:0.5", DECLARE, "crash",
                        expected_code=None)
     assert '1 file was not closed or synced: "part"' in result.stderr
 
 
-# It is not strict, because the kernel may write the page back at any time.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a cut does not see dirty pages")
-def test_file_with_stores_after_its_sync_is_unclosed(run_steps):
-    result = run_steps("write:part:1", "store_after_sync:part:2", "write:DONE:2", "crash",
+def test_marker_that_is_open_after_the_close_of_a_duplicate_is_unclosed(run_steps):
+    result = run_steps("write_duplicate:DONE:half", "wait:DONE:half", "crash", options=MARKER,
+                       expected_code=None)
+    assert '1 file was not closed or synced: "DONE"' in result.stderr
+
+
+def test_shell_that_is_killed_between_two_appends_leaves_the_clean_commit(run_steps):
+    run_steps("write:part:1", "wait:part:1", "shell:(env echo half; kill -9 $BASHPID) >> part",
+              "crash", expected_code=None)
+    assert run_steps("print").stdout == "part=1\n"
+
+
+def test_closes_that_are_not_known_to_be_the_last_keep_commits_clean(run_steps):
+    result = run_steps("open_descriptors:300", "write:part:1", "write:DONE:1", "write:part:2",
+                       "write:DONE:2", "crash", options=MARKER, expected_code=137)
+    assert "not closed" not in result.stderr
+    assert run_steps("print").stdout == "DONE=2 part=2\n"
+
+
+@pytest.mark.parametrize("declaration", ["write:DONE:2", DECLARE, "rename:part:DONE"],
+                         ids=["marker", "command", "rename"])
+def test_file_with_stores_after_its_sync_is_unclosed(run_steps, declaration):
+    result = run_steps("write:part:1", "store_after_sync:part:2", declaration, "crash",
                        options=MARKER, expected_code=None)
+    name = "DONE" if declaration.startswith("rename") else "part"
+    assert f'1 file was not closed or synced: "{name}"' in result.stderr
+
+
+@pytest.mark.parametrize("declaration", ["write:DONE:2", "rename:part:DONE"])
+def test_mapped_file_is_clean_after_msync(run_steps, declaration):
+    run_steps("write:part:1", "store_after_sync:part:2", "sync_mapping", declaration, "crash",
+              options=MARKER, expected_code=137)
+    assert run_steps("print").stdout == ("DONE=2 part=2\n" if "write" in declaration
+                                         else "DONE=2\n")
+
+
+def test_file_with_buffered_writes_after_its_sync_is_unclosed(run_steps):
+    result = run_steps("write_within_marker:part:DONE", "crash",
+                       options=(*MARKER, "--write-behind"), expected_code=None)
     assert '1 file was not closed or synced: "part"' in result.stderr
 
 

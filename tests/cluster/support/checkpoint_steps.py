@@ -34,6 +34,20 @@ def store_after_sync(name, text):
     open_files[-1].write(text.encode())
 
 
+def write_within_marker(name, marker_name):
+    """The marker's lock delays the second write, unless `--write-behind` buffers it."""
+    descriptor = os.open(name, os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"1")
+    os.fsync(descriptor)
+    with open(marker_name, "w") as marker:
+        os.pwrite(descriptor, b"2", 0)
+        marker.write("2")
+
+
+def open_descriptors(count):
+    open_files.extend(open(os.devnull) for _ in range(int(count)))
+
+
 def kill_writer(name, text):
     if os.fork() == 0:
         os.write(os.open(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND), text.encode())
@@ -58,6 +72,11 @@ OPERATIONS = {
     "open": open_file,
     "write_duplicate": write_through_duplicate,
     "store_after_sync": store_after_sync,
+    "sync_mapping": lambda: open_files[-1].flush(),
+    "write_within_marker": write_within_marker,
+    "open_descriptors": open_descriptors,
+    "rename": os.rename,
+    "shell": lambda script: subprocess.run(["bash", "-c", script]),
     "kill": kill_writer,
     "inherit": close_inherited_file,
     "wait": wait_for_commit,

@@ -136,7 +136,7 @@ class CheckpointingProgram {
     CO_RETURN_IF_ERROR(co_await file_system_.write_file(handles_[path], half, bytes.subspan(half)));
     co_await sleep_for(100ms);
     CO_RETURN_IF_ERROR(co_await file_system_.write_file(handles_[path], 0, bytes.first(half)));
-    co_return co_await file_system_.flush_file(handles_[path]);
+    co_return co_await file_system_.sync_file(handles_[path]);
   }
 
   DrainCluster& cluster_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fs/api/client.h"
 #include "staging/marker_cluster.h"
 
 namespace mayfly {
@@ -18,10 +19,13 @@ constexpr NodeId kWriter{3};
 enum class Writer : uint8_t {
   kLive,
   kUnwritten,  ///< All its data is still in its buffer.
+  kLiveAfterFlush,
   kKilled,
+  kKilledAfterFlush,  ///< Another process has written, and closed its duplicate.
   kTerminated,
   kOnCrashedNode,
   kOnCrashedNodeAfterFlush,  ///< The closed descriptor may have had a duplicate.
+  kOnCrashedNodeLongAfterFlush,
   kOnPausedNode,
 };
 
@@ -37,14 +41,23 @@ class UncleanCluster : public MarkerCluster {
     const FileHandle handle = reopen_file("part", kWriter);
     if (writer == Writer::kUnwritten) return;
     EXPECT_TRUE(run_task(write_text_at(file_system, handle, 0, "torn"), kWriter));
-    if (writer == Writer::kKilled || writer == Writer::kTerminated) {
+    if (writer == Writer::kLiveAfterFlush || writer == Writer::kKilledAfterFlush ||
+        writer == Writer::kOnCrashedNodeAfterFlush ||
+        writer == Writer::kOnCrashedNodeLongAfterFlush) {
+      EXPECT_TRUE(run_task(file_system.flush_file(handle), kWriter));
+    }
+    if (writer == Writer::kKilledAfterFlush) {
+      const FileId file = *run_task(resolve_store_path(file_system, "/state/part"), kWriter);
+      EXPECT_TRUE(run_task(file_system.set_attributes(file, {.marks_killed_synced_writer = true}),
+                           kWriter));
+      EXPECT_TRUE(run_task(file_system.close_file(handle), kWriter));
+    } else if (writer == Writer::kKilled || writer == Writer::kTerminated) {
       mark_killed_writer("part", writer == Writer::kTerminated);
       EXPECT_TRUE(run_task(file_system.close_file(handle), kWriter));
     } else if (writer == Writer::kOnPausedNode) {
       get_nodes().pause_node(kWriter);
-    } else if (writer != Writer::kLive) {
-      if (writer == Writer::kOnCrashedNodeAfterFlush)
-        EXPECT_TRUE(run_task(file_system.flush_file(handle), kWriter));
+    } else if (writer != Writer::kLive && writer != Writer::kLiveAfterFlush) {
+      if (writer == Writer::kOnCrashedNodeLongAfterFlush) get_simulation().run_for(1s);
       get_nodes().crash_node(kWriter);
     }
     get_simulation().run_for(10s);
@@ -108,12 +121,87 @@ TEST_P(UncleanCommitTest, FailureLeavesTheCleanCommit) {
 INSTANTIATE_TEST_SUITE_P(Writers, UncleanCommitTest,
                          testing::Values(Writer::kLive, Writer::kUnwritten, Writer::kKilled,
                                          Writer::kTerminated, Writer::kOnCrashedNode,
-                                         Writer::kOnCrashedNodeAfterFlush, Writer::kOnPausedNode));
+                                         Writer::kOnCrashedNodeAfterFlush, Writer::kOnPausedNode,
+                                         Writer::kLiveAfterFlush, Writer::kKilledAfterFlush,
+                                         Writer::kOnCrashedNodeLongAfterFlush));
 
 TEST(UnclosedFileTest, RoundFindsAHandleThatHasNotWritten) {
   expect_rule_is_needed("cut_ignores_unwritten_files", [] {
     UncleanCluster cluster(Writer::kUnwritten);
     cluster.save_generation("2");
+    return testing::AssertionResult(!cluster.check_restart());
+  });
+}
+
+TEST(UnclosedFileTest, RoundFindsAHandleAfterTheCloseOfADuplicate) {
+  expect_rule_is_needed("cut_trusts_close_of_duplicate", [] {
+    UncleanCluster cluster(Writer::kLiveAfterFlush);
+    cluster.save_generation("2");
+    return testing::AssertionResult(!cluster.check_restart());
+  });
+}
+
+TEST(UnclosedFileTest, SyncMakesAFileCleanInAnyOrderWithTheCloseOfADuplicate) {
+  for (const bool is_sync_first : {false, true}) {
+    for (const bool crashes_writer : {false, true}) {
+      MarkerCluster cluster;
+      FileSystem& file_system = cluster.get_file_system(kWriter);
+      const FileHandle part = cluster.open_file("part", "1", kWriter);
+      for (const bool is_sync : {is_sync_first, !is_sync_first}) {
+        EXPECT_TRUE(cluster.run_task(
+            is_sync ? file_system.sync_file(part) : file_system.flush_file(part), kWriter));
+        cluster.get_simulation().run_for(1s);
+      }
+      if (crashes_writer) cluster.get_nodes().crash_node(kWriter);
+      cluster.get_simulation().run_for(10s);
+      cluster.save_file("DONE", "1");
+      EXPECT_EQ(cluster.get_checkpoint_after(3s), (Contents{{"DONE", "1"}, {"part", "1"}}));
+      EXPECT_THAT(cluster.list_unclosed_paths(), IsEmpty());
+    }
+  }
+}
+
+Task<Status> release_after_delay(FileSystem& file_system, FileHandle handle) {
+  co_await sleep_for(300ms);
+  co_return co_await file_system.close_file(handle);
+}
+
+TEST(UnclosedFileTest, RoundWaitsForTheReleaseThatFollowsAnUnconfirmedClose) {
+  for (const std::string name : {"part", "DONE"}) {
+    for (const bool is_released : {false, true}) {
+      MarkerCluster cluster;
+      FileSystem& file_system = cluster.get_survivor();
+      const FileHandle handle = cluster.open_file(name, "1");
+      cluster.run_call(file_system.flush_file(handle));
+      if (is_released) {
+        cluster.get_nodes()
+            .get_node(SeededFault::kSurvivor)
+            .get_executor()
+            .spawn(discard_status(release_after_delay(file_system, handle)));
+      }
+      if (name != "DONE") cluster.save_file("DONE", "1");
+      EXPECT_EQ(cluster.get_checkpoint_after(3s)[name], "1");
+      EXPECT_EQ(cluster.list_unclosed_paths(), std::vector(is_released ? 0 : 1, name));
+    }
+  }
+}
+
+TEST(UnclosedFileTest, RoundFindsAWritebackThatItsLockDelays) {
+  expect_rule_is_needed("cut_ignores_buffered_writes", [] {
+    MarkerCluster cluster;
+    FileSystem& file_system = cluster.get_survivor();
+    const FileHandle part = cluster.open_file("part", "1");
+    cluster.run_call(file_system.sync_file(part));
+    const FileHandle marker = cluster.open_file("DONE", "2");
+    const std::array bytes = {std::byte{'2'}};
+    ByteMask mask;
+    mask.add_offset(0);
+    cluster.get_nodes()
+        .get_node(SeededFault::kSurvivor)
+        .get_executor()
+        .spawn(discard_status(file_system.write_masked_bytes(part, 0, bytes, mask)));
+    cluster.run_call(file_system.close_file(marker));
+    EXPECT_EQ(cluster.get_checkpoint_after(3s), (Contents{{"DONE", "2"}, {"part", "1"}}));
     return testing::AssertionResult(!cluster.check_restart());
   });
 }

@@ -16,7 +16,8 @@ Task<MountState> PageCache::update_mount(MountUpdate update) {
   if (!is_file_open(file)) co_return {};
   MountState state;
   if (update.action == MountAction::kWriteBack) {
-    std::ignore = co_await write_back_file(file);
+    std::ignore = co_await (update.may_be_inode_locked ? write_back_locked_file(file)
+                                                       : write_back_file(file));
     if (!find_file(file)) descriptors_.close_file(file);
   } else if (update.action == MountAction::kResize) {
     if (has_readers(file)) co_await serve_size_update(find_file(file));
