@@ -9,8 +9,8 @@ State: fixed
   mode 14xx, which a repeated attempt recognizes too, and a `chmod` follows.
 - **Test:** `test_only_a_provisional_directory_gets_the_mode_of_the_store` and `test_existing_directories_keep_their_modes` in
   `tests/cluster/staging/test_archive_permissions.py`.
-- **Cost:** Three more calls for a new read-only directory. The sticky bit stays the only marker where `chmod` refuses the setuid
-  bit, or would clear the setgid bit for a user outside the group, so [the symptom remains there](staging-foreign-sticky-directory-changes-mode.md).
+- **Cost:** Three more calls for a new read-only directory. The sticky bit stayed the only marker where `chmod` refuses the setuid
+  bit, or would clear the setgid bit for a user outside the group, so [the symptom remained there](staging-foreign-sticky-directory-changes-mode.md).
 - **Failed attempts:** A hidden marker file beside the directory, created before it. An interrupted stage-out must leave it, and
   publishing a saved directory must create it, which failed `InterruptionStopsTheJobAndLeavesNoTemporaryFile` and
   `PassPublishesNothingAndFinalStageOutTransfersNoData`. Rejected by reasoning: an extended attribute is neither atomic nor

@@ -4,6 +4,12 @@
 
 #include <filesystem>
 
+#include <fmt/format.h>
+
+#include "staging/archive/archive_files.h"
+#include "staging/archive/temporary_name.h"
+#include "staging/precopy/hidden_names.h"
+#include "staging/transfer/paths.h"
 #include "staging/transfer/transfer.h"
 
 namespace mayfly::staging {
@@ -14,6 +20,8 @@ constexpr uint32_t kProvisionalBits = S_IRWXU | S_ISVTX | S_ISUID;
 /// `mkdir` ignores the setuid bit. So until its first `chmod`, a provisional directory has these of
 /// `kProvisionalBits`, which are of no use for any other directory.
 constexpr uint32_t kUnmarkedBits = S_IRUSR | S_ISVTX;
+/// It has these while its marker file is being removed.
+constexpr uint32_t kFinishingBits = S_IWUSR | S_IXUSR | S_ISVTX;
 
 bool is_read_only(uint32_t mode) { return (mode & S_IRWXU) != S_IRWXU; }
 
@@ -22,24 +30,35 @@ bool may_be_provisional(uint32_t archive_mode, uint32_t store_mode) {
          (archive_mode & kSharedPermissions & ~store_mode) == 0;
 }
 
-/// Returns whether the directory `path`, which has `mode`, lacks the setuid bit only because it
-/// cannot get it.
-Result<bool> is_setuid_unavailable(Archive& archive, const std::string& path, uint32_t mode) {
-  ASSIGN_OR_RETURN(const bool would_lose_setgid, archive.would_lose_setgid(path));
-  if (would_lose_setgid) return true;
-  if (const Status status = archive.set_mode(path, mode | S_ISUID); !status)
-    return is_archive_fault(status.get_code()) ? Result<bool>(status.get_error()) : true;
-  const Result<ArchiveAttributes> probed = archive.get_attributes(path);
-  RETURN_IF_ERROR(archive.set_mode(path, mode));
-  RETURN_IF_ERROR(probed);
-  return (probed->preserved.mode & S_ISUID) == 0;
+uint32_t get_final_directory_mode(uint32_t archive_mode, uint32_t store_mode) {
+  return (archive_mode & ~kProvisionalBits) | (store_mode & kProvisionalBits);
 }
 
-/// Gives the directory `path` the mode `mode | kProvisionalBits`.
-Status mark_directory(Archive& archive, const std::string& path, uint32_t mode) {
-  if (archive.set_mode(path, mode | kProvisionalBits)) return {};
-  // A site may forbid the setuid bit, although it has no effect on a directory.
-  return archive.set_mode(path, mode | S_IRWXU | S_ISVTX);
+/// Creates the provisional directory `path` atomically with its marker file.
+Status create_with_marker_file(Archive& archive, const std::string& path, uint32_t shared_mode) {
+  ASSIGN_OR_RETURN(const auto existing, find_entry(archive, path));
+  if (existing) return make_system_error(EEXIST, "mkdir in the archive");
+  const std::string temporary_path = join_path(
+      get_parent_path(path),
+      fmt::format("{}-{:016x}", kProvisionalMarkerName, hash_name(get_last_component(path))));
+  RETURN_IF_ERROR(ignore_error(
+      archive.make_directory(temporary_path, shared_mode | S_IRWXU | S_ISVTX), EEXIST));
+  const auto marker = archive.create_file(join_path(temporary_path, kProvisionalMarkerName), 0);
+  RETURN_IF_ERROR(ignore_error(marker ? (*marker)->close_file() : marker.get_error(), EEXIST));
+  RETURN_IF_ERROR(archive.sync_directory(temporary_path, {}));
+  Status status = archive.rename_file(temporary_path, path);
+  if (status.get_code() != ENOTEMPTY && status.get_code() != EEXIST) return status;
+  RETURN_IF_ERROR(remove_tree(archive, temporary_path, EntryType::kDirectory));
+  return make_system_error(EEXIST, "mkdir in the archive");
+}
+
+/// Gives the directory `path` the mode `mode | kProvisionalBits`. Returns false if the archive
+/// refuses or ignores the setuid bit, although that has no effect on a directory.
+Result<bool> try_set_provisional_bits(Archive& archive, const std::string& path, uint32_t mode) {
+  if (const Status status = archive.set_mode(path, mode | kProvisionalBits); !status)
+    return is_archive_fault(status.get_code()) ? Result<bool>(status.get_error()) : false;
+  ASSIGN_OR_RETURN(const ArchiveAttributes marked, archive.get_attributes(path));
+  return (marked.preserved.mode & S_ISUID) != 0;
 }
 
 /// Also completes the creation that an earlier attempt has begun, and then fails with EEXIST.
@@ -48,16 +67,33 @@ Status create_provisional_directory(Archive& archive, const std::string& path,
   const uint32_t shared_mode = store_mode & kSharedPermissions;
   ASSIGN_OR_RETURN(const bool would_lose_setgid,
                    archive.would_lose_setgid(std::filesystem::path(path).parent_path()));
-  if (would_lose_setgid) return archive.make_directory(path, shared_mode | S_IRWXU | S_ISVTX);
+  if (would_lose_setgid) return create_with_marker_file(archive, path, shared_mode);
   Status creation = archive.make_directory(path, shared_mode | kUnmarkedBits);
   if (!creation && creation.get_code() != EEXIST) return creation;
   ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
   const uint32_t mode = current.preserved.mode;
   const bool is_unmarked =
       current.type == EntryType::kDirectory && (mode & kProvisionalBits) == kUnmarkedBits;
-  if (creation ? is_read_only(mode) : is_unmarked)
-    RETURN_IF_ERROR(mark_directory(archive, path, mode | (store_mode & S_ISGID)));
-  return creation;
+  if (creation ? !is_read_only(mode) : !is_unmarked) return creation;
+  ASSIGN_OR_RETURN(const bool is_marked,
+                   try_set_provisional_bits(archive, path, mode | (store_mode & S_ISGID)));
+  if (is_marked) return creation;
+  const Status removal = archive.remove_directory(path);
+  if (removal.get_code() == ENOTEMPTY) return creation;
+  RETURN_IF_ERROR(removal);
+  return create_with_marker_file(archive, path, shared_mode);
+}
+
+/// Returns whether the directory `path`, which has `mode`, had a marker file.
+Result<bool> remove_marker_file(Archive& archive, const std::string& path, uint32_t mode) {
+  const std::string marker_path = join_path(path, kProvisionalMarkerName);
+  ASSIGN_OR_RETURN(const auto marker, find_entry(archive, marker_path));
+  if (!marker) return false;
+  const Status status = archive.set_mode(path, (mode & ~kProvisionalBits) | kFinishingBits);
+  if (status.get_code() == EPERM) return false;
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(ignore_error(archive.unlink_file(marker_path), ENOENT));
+  return true;
 }
 
 /// Syncs the parent of `path`, given the result of creating `path`.
@@ -117,6 +153,10 @@ Status create_root_directory(Archive& archive, const std::string& path, uint32_t
 Result<std::optional<uint32_t>> unlock_directory(Archive& archive, const std::string& path,
                                                  uint32_t archive_mode, uint32_t store_mode) {
   constexpr uint32_t kUnlockedBits = S_ISUID | S_ISVTX | S_IWUSR;
+  if ((archive_mode & kProvisionalBits) == kFinishingBits && is_read_only(store_mode)) {
+    RETURN_IF_ERROR(remove_marker_file(archive, path, archive_mode));
+    archive_mode = get_final_directory_mode(archive_mode, store_mode);
+  }
   if (!is_read_only(archive_mode)) {
     const bool is_unlocked = (archive_mode & kUnlockedBits) == kUnlockedBits &&
                              (store_mode & S_ISUID) == 0 &&
@@ -147,13 +187,29 @@ Status finish_directory(Archive& archive, const std::string& path, PreservedAttr
   if (is_read_only(store.mode)) {
     ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
     const uint32_t mode = current.preserved.mode;
-    bool is_provisional = may_be_provisional(mode, store.mode);
-    if (is_provisional && !is_own && (mode & S_ISUID) == 0) {
-      ASSIGN_OR_RETURN(is_provisional, is_setuid_unavailable(archive, path, mode));
+    const uint32_t final_mode = get_final_directory_mode(mode, store.mode);
+    bool is_finishing = (mode & kProvisionalBits) == kFinishingBits;
+    if ((mode & S_ISUID) == 0 && (is_finishing || !is_read_only(mode))) {
+      ASSIGN_OR_RETURN(const bool had_marker, remove_marker_file(archive, path, mode));
+      is_finishing |= had_marker;
     }
-    if (is_provisional) update.mode = (mode & ~kProvisionalBits) | (store.mode & kProvisionalBits);
+    // `sync_directory` needs the read permission.
+    if (is_finishing) RETURN_IF_ERROR(archive.set_mode(path, final_mode));
+    if (may_be_provisional(mode, store.mode) && (is_own || (mode & S_ISUID) != 0))
+      update.mode = final_mode;
   }
   return archive.sync_directory(path, update);
+}
+
+Status remove_empty_directory(Archive& archive, const std::string& path) {
+  Status status = archive.remove_directory(path);
+  const std::string marker_path = join_path(path, kProvisionalMarkerName);
+  if (status.get_code() != ENOTEMPTY || !archive.get_attributes(marker_path)) return status;
+  RETURN_IF_ERROR(visit_entries(archive, path, [&](const ListedEntry& entry) {
+    return entry.name == kProvisionalMarkerName ? Status() : status;
+  }));
+  RETURN_IF_ERROR(archive.unlink_file(marker_path));
+  return archive.remove_directory(path);
 }
 
 // The nodes that write the other chunks open the file by its name.

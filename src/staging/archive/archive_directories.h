@@ -10,8 +10,8 @@
 ///
 /// A directory that is read-only in the store needs the owner's permissions until it is filled. For
 /// that time it is *provisional*: it also has the sticky and the setuid bit, by which a repeated
-/// attempt tells it from a directory that existed before and must keep its mode. The setuid bit is
-/// left out where `chmod` refuses it, or would clear the setgid bit.
+/// attempt tells it from a directory that existed before and must keep its mode. Where `chmod`
+/// refuses the setuid bit, or would clear the setgid bit, the directory has a marker file instead.
 namespace mayfly::staging {
 
 /// Creates the directory `path` for one that has `store_mode`. It is writable for its owner, and
@@ -41,6 +41,9 @@ Status make_directory_writable(Archive& archive, const std::string& path);
 /// is another user's. With `is_own`, `create_directory` is known to have made it.
 Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store,
                         bool is_own = false);
+
+/// As `Archive::remove_directory`, for a directory that may be provisional.
+Status remove_empty_directory(Archive& archive, const std::string& path);
 
 /// Returns the argument of `Archive::create_file` for a copy of a file that has `store_mode`.
 uint32_t get_initial_file_mode(uint32_t store_mode);

@@ -1,5 +1,6 @@
 #include "staging/precopy/evicted_precopies.h"
 
+#include "staging/archive/archive_directories.h"
 #include "staging/archive/archive_files.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/precopy/hidden_names.h"
@@ -113,7 +114,7 @@ Result<bool> EvictedPrecopies::remove_outdated_directories(Archive& archive) con
     if (is_used) continue;
     const std::string path = join_path(get_parent_path(precopy_directory_), location);
     has_directories |= may_be_unsaved(std::nullopt, final_paths.hash_path(location, "")) ||
-                       !ignore_error(archive.remove_directory(path), ENOENT);
+                       !ignore_error(remove_empty_directory(archive, path), ENOENT);
   }
   return has_directories;
 }

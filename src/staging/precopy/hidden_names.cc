@@ -17,7 +17,8 @@ std::string make_precopy_directory_name(uint64_t id) {
 }
 
 bool is_precopy_directory_name(std::string_view name) {
-  return is_hidden_name(name) && name.size() == make_precopy_directory_name(0).size();
+  return is_hidden_name(name) && name.ends_with(kSuffix) &&
+         name.size() == make_precopy_directory_name(0).size();
 }
 
 std::string make_hidden_name(std::string_view control_directory, uint64_t id) {
@@ -30,6 +31,7 @@ std::string get_hidden_name_prefix(std::string_view control_directory) {
 
 bool is_hidden_name(std::string_view name) {
   return name == kCheckpointControlName || name == kPartialDirectoryName ||
+         name.starts_with(kProvisionalMarkerName) ||
          (name.starts_with(".mayfly-") && name.ends_with(kSuffix));
 }
 

@@ -10,6 +10,8 @@
 namespace mayfly::staging {
 
 inline constexpr std::string_view kCheckpointControlName = ".mayfly-checkpoint";
+/// See staging/archive/archive_directories.h.
+inline constexpr std::string_view kProvisionalMarkerName = ".mayfly-provisional";
 
 std::string make_precopy_directory_name(uint64_t id);
 bool is_precopy_directory_name(std::string_view name);

@@ -114,7 +114,7 @@ class PrecopyDirectory final : public StoreDirectory {
       const std::string& directory = get_attempt().get_job().transfer.precopy_directory;
       ASSIGN_OR_RETURN(const auto job_file,
                        find_entry(archive, join_path(directory, kJobFileName)));
-      if (!job_file) RETURN_IF_ERROR(archive.remove_directory(location_.path));
+      if (!job_file) RETURN_IF_ERROR(remove_empty_directory(archive, location_.path));
       return Error{ECANCELED};
     });
   }

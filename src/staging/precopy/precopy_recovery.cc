@@ -364,7 +364,7 @@ class PrecopyRecovery {
       if (!kept_directories_.insert(get_superseded_path(path) + suffix).second)
         suffix = fmt::format(".{:x}", hash_name(journal_path));
       location.final_path = get_superseded_path(path) + suffix;
-      if (hidden && !(has_successor && archive_.remove_directory(hidden_path))) {
+      if (hidden && !(has_successor && remove_empty_directory(archive_, hidden_path))) {
         const char* cause = is_replaced     ? "a file has the directory's name"
                             : has_successor ? "another directory has replaced it"
                                             : "the job had not saved the whole directory";

@@ -1,6 +1,7 @@
 #include "staging/precopy/precopy_table.h"
 
 #include "base/planted_bug.h"
+#include "staging/archive/archive_directories.h"
 #include "staging/archive/archive_files.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/precopy/hidden_names.h"
@@ -298,7 +299,7 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
                                  sweep_count_ - item.second.sweep_count > kMaxMissedPassCount + 1;
     const Status status = co_await attempt.call_archive([&](Archive& archive) {
       return removes_entries ? remove_tree(archive, path, EntryType::kDirectory)
-                             : ignore_error(archive.remove_directory(path), ENOENT);
+                             : ignore_error(remove_empty_directory(archive, path), ENOENT);
     });
     if (status || is_bug_planted("precopy_removes_directory_once")) unused_locations_.erase(path);
   }

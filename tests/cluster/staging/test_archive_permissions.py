@@ -176,18 +176,35 @@ def test_read_only_directory_passes_on_a_group_that_the_user_lacks(user_store, s
                        "--", "sh", "-ec", script, cwd=archive.parent)
     assert (archive / "scan/volume").stat().st_gid == PROJECT_GROUP
     assert stat.S_IMODE((archive / "scan").stat().st_mode) & ~stat.S_ISGID == 0o555
+    assert os.listdir(archive / "scan") == ["volume"]
+    assert not list(archive.glob(".mayfly-provisional*"))
 
 
 @requires_root
-def test_sticky_directory_of_a_group_that_the_user_lacks_keeps_its_mode(user_store, request):
+@pytest.mark.parametrize("archive_mode, has_marker",
+                         [(0o3755, True), (0o1355, True), (0o1355, False)])
+def test_interrupted_directory_of_a_group_that_the_user_lacks_is_finished(user_store, archive_mode,
+                                                                          has_marker):
+    archive = user_store.directory.parent / "archive"
+    create_read_only_directory(archive / "scan")
+    if has_marker:
+        (archive / "scan/.mayfly-provisional").touch()
+    os.chown(archive / "scan", -1, PROJECT_GROUP)
+    (archive / "scan").chmod(archive_mode)
+    user_store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec",
+                       'mkdir -m 555 "$MAYFLY_ROOT/scan"', cwd=archive.parent)
+    assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o555
+    assert os.listdir(archive / "scan") == ["old"]
+
+
+@requires_root
+def test_sticky_directory_of_a_group_that_the_user_lacks_keeps_its_mode(user_store):
     archive = user_store.directory.parent / "archive"
     create_read_only_directory(archive / "scan")
     os.chown(archive / "scan", -1, PROJECT_GROUP)
     (archive / "scan").chmod(0o3755)
     user_store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec",
                        'mkdir -m 555 "$MAYFLY_ROOT/scan"', cwd=archive.parent)
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="it looks like a provisional directory"))
     assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o3755
 
 
