@@ -8,4 +8,4 @@ State: fixed
   an alias. The kernel moves its entry after a successful RENAME.
 - **Fix:** A file with several links gets no alias while it still has the old name.
 - **Test:** `test_rename_between_hard_links_changes_nothing` in `tests/cluster/semantics/test_rename_races.py`; seen to fail without the fix.
-- **Cost:** Such a file [can have two winners](mount-hidden-renames-have-two-winners.md) if it returns to its old name at once.
+- **Cost:** Such a file [could have two winners](mount-hard-link-rename-has-two-winners.md) if it returned to its old name at once.

@@ -56,6 +56,8 @@ Node::~Node() = default;
 
 FileSystem& Node::get_file_system() { return *components_->file_system; }
 
+Client& Node::get_client() { return components_->client; }
+
 FileCache& Node::get_file_cache() { return components_->cache; }
 
 FileSystemUsage Node::get_own_usage() const {

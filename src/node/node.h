@@ -17,6 +17,7 @@ namespace mayfly {
 class ClientMemory;
 class FileCache;
 class ImportControl;
+struct Client;
 
 struct NodeOptions {
   Layout layout;
@@ -42,6 +43,7 @@ class Node {
   ~Node();
 
   FileSystem& get_file_system();
+  Client& get_client();
   FileCache& get_file_cache();
   ClientMemory& get_client_memory();
   ImportControl& get_import_control();

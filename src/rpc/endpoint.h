@@ -43,7 +43,8 @@ struct CallOptions {
 /// What a handler knows about the call that it serves.
 struct CallContext {
   NodeId sender;
-  Credit reply_credit;  ///< Set by the handler; held until the reply has left the node.
+  Credit reply_credit;            ///< Set by the handler; held until the reply has left the node.
+  bool has_reply_memory = false;  ///< An enclosing call holds that credit.
 };
 
 /// Totals of the requests and replies exchanged with other nodes.

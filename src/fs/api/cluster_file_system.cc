@@ -61,6 +61,12 @@ class ClusterFileSystem final : public FileSystem {
     return look_up_entry(directory, std::move(name), LookUpPurpose::kOpening);
   }
 
+  Task<Result<bool>> are_hard_links(FileId directory, std::string name, FileId other_directory,
+                                    std::string other_name) override {
+    return run_operation(check_hard_links, EntryName{directory, std::move(name)},
+                         EntryName{other_directory, std::move(other_name)});
+  }
+
   Task<Result<Attributes>> get_attributes_for_opening(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
     co_return co_await run_operation(get_opening_attributes, std::ref(*file));

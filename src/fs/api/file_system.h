@@ -102,6 +102,11 @@ class FileSystem {
   virtual Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes_for_opening(FileId file) = 0;
 
+  /// Returns true only if both names referred to one file at one instant of the call. It is false
+  /// too if the file is recalled meanwhile.
+  virtual Task<Result<bool>> are_hard_links(FileId directory, std::string name,
+                                            FileId other_directory, std::string other_name) = 0;
+
   /// As `get_attributes`, with the annotation of the same state of the inode.
   virtual Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) = 0;
 

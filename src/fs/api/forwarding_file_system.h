@@ -24,6 +24,11 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<Attributes>> get_attributes_for_opening(FileId file) override {
     return target_.get_attributes_for_opening(file);
   }
+  Task<Result<bool>> are_hard_links(FileId directory, std::string name, FileId other_directory,
+                                    std::string other_name) override {
+    return target_.are_hard_links(directory, std::move(name), other_directory,
+                                  std::move(other_name));
+  }
   Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) override {
     return target_.get_annotated_attributes(file);
   }

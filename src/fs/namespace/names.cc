@@ -42,20 +42,35 @@ struct FoundFile {
   bool has_current_inode = false;
 };
 
-Task<Status> send_look_up(Client& client, const EntryName& name, bool requests_contents,
+Task<Status> send_look_up(Client& client, const EntryName& name, LookUpContents* contents,
                           RequestScope scope, FoundFile& found) {
   found.file = client.cache.find_name(name);
   if (found.file) co_return {};
   const ShardId shard = get_entry_shard(client.node.layout, name);
   const PendingGrant pending(client.cache, shard, scope.lease);
-  CO_ASSIGN_OR_RETURN(EntryGrant grant,
-                      co_await client.shards.call(shard, LookUp{name, requests_contents}, scope));
-  if (grant.inode && grant.contents)
-    client.blocks.insert_small_file(grant.inode->state.attributes, *grant.contents);
+  LookUp request{name};
+  if (contents != nullptr) request.ranges = contents->ranges;
+  CO_ASSIGN_OR_RETURN(EntryGrant grant, co_await client.shards.call(shard, request, scope));
+  if (grant.inode && contents != nullptr) {
+    *contents = {std::move(request.ranges), grant.file, grant.inode->state.attributes.version,
+                 std::move(grant.contents)};
+  }
   found = {client.cache.get_file(grant.file), grant.inode.has_value()};
   if (grant.is_delegated) client.cache.install_name(pending, *found.file, name);
   if (grant.inode) FileCache::install_inode(pending, *found.file, *std::move(grant.inode));
   co_return {};
+}
+
+Task<Result<FileRef>> look_up_with_first_block(Client& client, const EntryName& name,
+                                               RequestScope scope) {
+  LookUpContents contents{{{0, kBlockSize}}};
+  CO_ASSIGN_OR_RETURN(FileRef file, co_await look_up_with_contents(
+                                        client, name, LookUpPurpose::kReading, &contents, scope));
+  if (!contents.blocks.empty() && contents.blocks.front() &&
+      contents.version == file->inode.attributes.version) {
+    client.blocks.insert_small_file(file->inode.attributes, *contents.blocks.front());
+  }
+  co_return file;
 }
 
 Task<Status> send_create(Client& client, const CreateEntry& request, RequestScope scope,
@@ -101,13 +116,20 @@ Task<Status> begin_creation(Client& client, const EntryName& name, EntryConditio
 
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope) {
-  const bool requests_contents = purpose == LookUpPurpose::kReading;
+  if (purpose == LookUpPurpose::kReading && !client.cache.find_name(name))
+    return look_up_with_first_block(client, name, scope);
+  return look_up_with_contents(client, name, purpose, nullptr, scope);
+}
+
+Task<Result<FileRef>> look_up_with_contents(Client& client, const EntryName& name,
+                                            LookUpPurpose purpose, LookUpContents* contents,
+                                            RequestScope scope) {
   FoundFile found{client.cache.find_name(name)};
   while (!found.file) {
     CO_RETURN_IF_ERROR(check_name(name.name));
     CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
         RequestCoalescer::make_key<LookUp>(name.directory, name.name), scope.deadline,
-        [&] { return send_look_up(client, name, requests_contents, scope, found); }));
+        [&] { return send_look_up(client, name, contents, scope, found); }));
     if (!found.file) found.file = client.cache.find_name(name);
   }
   FileRef file = std::move(found.file);
@@ -123,6 +145,24 @@ Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUp
   }
   CO_RETURN_IF_ERROR(attributes);
   co_return file;
+}
+
+Task<Result<bool>> check_hard_links(Client& client, const EntryName& name,
+                                    const EntryName& other_name, RequestScope scope) {
+  const PendingGrant recalls(client.cache, get_entry_shard(client.node.layout, name), scope.lease);
+  const Result<FileRef> file = co_await look_up_name(client, name, LookUpPurpose::kOpening, scope);
+  if (file.get_code() == ENOENT) co_return false;
+  CO_RETURN_IF_ERROR(file);
+  const bool was_delegated = client.cache.find_name(name) == *file;
+  const Result<FileRef> other =
+      co_await look_up_name(client, other_name, LookUpPurpose::kOpening, scope);
+  if (other.get_code() == ENOENT) co_return false;
+  CO_RETURN_IF_ERROR(other);
+  const Membership& membership = client.node.membership;
+  const bool is_name_unchanged =
+      membership.is_sole_survivor() ||
+      (was_delegated && recalls.is_valid_for((*file)->get_id()) && membership.has_lease());
+  co_return is_name_unchanged && *file == *other;
 }
 
 Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope) {

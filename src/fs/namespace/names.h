@@ -9,9 +9,26 @@ namespace mayfly {
 /// Selects among `FileSystem::look_up`, `look_up_for_reading` and `look_up_for_opening`.
 enum class LookUpPurpose : uint8_t { kAttributes, kReading, kOpening };
 
+/// File data to request with a lookup, and what has arrived of it. See `EntryGrant::contents`.
+struct LookUpContents {
+  std::vector<ByteRange> ranges;
+  FileId file;
+  uint64_t version = 0;
+  std::vector<std::optional<BlockList>> blocks;  ///< Not verified.
+};
+
 /// Returns the file of `name`, whose attributes are then as current as `purpose` requires.
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope);
+
+/// As above. `contents` may be null.
+Task<Result<FileRef>> look_up_with_contents(Client& client, const EntryName& name,
+                                            LookUpPurpose purpose, LookUpContents* contents,
+                                            RequestScope scope);
+
+/// See `FileSystem::are_hard_links`. It sends one request if `name` is cached.
+Task<Result<bool>> check_hard_links(Client& client, const EntryName& name,
+                                    const EntryName& other_name, RequestScope scope);
 
 /// Returns the new file. This node is a writer of a regular one, and must close it.
 Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope);

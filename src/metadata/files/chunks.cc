@@ -73,6 +73,12 @@ bool has_stored_bytes(const ShardStore& store, FileRange range) {
   return next && next->overlaps(range);
 }
 
+/// Returns the total size of the blocks that `range` touches.
+uint64_t count_block_bytes(FileRange range) {
+  if (range.begin == range.end) return 0;
+  return (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize;
+}
+
 bool requires_hole(const WriteData& request) {
   return request.condition && !request.condition->checksum;
 }
@@ -131,8 +137,7 @@ Task<Status> serve_request(MetadataOperation operation, const CheckWriteSpace& r
 
 Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {
   const FileRange& range = request.range;
-  CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(
-      (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize));
+  CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(count_block_bytes(range)));
   MetadataShard& shard = operation.shard;
   Result<BlockList> blocks = Error{EIO};
   if (!request.repairs) blocks = co_await shard.get_store().read_blocks(range);
@@ -158,20 +163,42 @@ Task<Status> serve_request(MetadataOperation operation, const TrimData& request)
   co_return operation.attempt.submit_with_reply(std::move(mutation));
 }
 
-Task<std::optional<BlockList>> read_small_file(MetadataShard& shard, const InodeState& inode) {
+Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperation operation,
+                                                                const InodeState& inode,
+                                                                std::span<const ByteRange> ranges) {
+  MetadataShard& shard = operation.shard;
   const Attributes& file = inode.attributes;
-  const FileRange range{file.id, 0, file.size};
-  // The data of a pending mutation is not applied yet, although its inode is.
-  const bool is_settled =
-      !file.has_writer && !file.is_importing && !shard.get_primary().has_pending_mutations();
-  if (file.type != FileType::kRegular || file.size == 0 || file.size > kBlockSize ||
-      inode.local_range || !is_settled || !shard.get_store().is_resident(range)) {
-    co_return std::nullopt;
+  std::vector<std::optional<BlockList>> contents;
+  if (file.type != FileType::kRegular || file.has_writer || file.is_importing || file.is_damaged ||
+      operation.attempt.is_read_only()) {
+    co_return contents;
   }
-  Result<BlockList> blocks = co_await shard.get_store().read_blocks(range);
-  // No reply memory is reserved, and fragments may refer to many buffers.
-  if (!blocks || count_buffer_bytes(*blocks) > kBlockSize) co_return std::nullopt;
-  co_return *std::move(blocks);
+  const auto clip_range = [&](ByteRange range) {
+    return FileRange{file.id, std::min(range.begin, file.size), std::min(range.end, file.size)};
+  };
+  uint64_t total_bytes = 0;
+  for (const ByteRange range : ranges) total_bytes += count_block_bytes(clip_range(range));
+  if (total_bytes == 0 || !operation.attempt.try_acquire_reply_memory(total_bytes))
+    co_return contents;
+  contents.resize(ranges.size());
+  const ChunkMap map{shard.get_context().layout, file.id, inode.local_range};
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const FileRange range = clip_range(ranges[index]);
+    if (range.begin == range.end) continue;
+    const std::vector<ChunkPiece> pieces = map.split_range(range.begin, range.end);
+    // The data of a pending mutation is not applied yet, although its inode is.
+    if (pieces.size() > 1 || pieces.front().shard != shard.get_primary().get_id() ||
+        shard.get_primary().has_pending_update(range) || !shard.get_store().is_resident(range)) {
+      continue;
+    }
+    Result<BlockList> blocks = co_await shard.get_store().read_blocks(range);
+    // Fragments may refer to many buffers.
+    if (blocks && count_buffer_bytes(*blocks) <= count_block_bytes(range) &&
+        blocks->size() <= kMaxFrameBufferCount / LookUp::kMaxRangeCount) {
+      contents[index] = *std::move(blocks);
+    }
+  }
+  co_return contents;
 }
 
 void add_trim(Mutation& mutation, FileId file, uint64_t offset) {

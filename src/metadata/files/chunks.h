@@ -12,9 +12,11 @@ Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadDat
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request);
 Task<Status> serve_request(MetadataOperation operation, const TrimData& request);
 
-/// Returns the contents of a file of at most one block that has no writer, if they are in this
-/// shard's RAM.
-Task<std::optional<BlockList>> read_small_file(MetadataShard& shard, const InodeState& inode);
+/// Returns the data of those of `ranges` that are in this shard's RAM, up to the size. It returns
+/// none for a file with a writer, or if the reply's memory is not available at once.
+Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperation operation,
+                                                                const InodeState& inode,
+                                                                std::span<const ByteRange> ranges);
 
 /// Makes `mutation` erase its shard's data of `file` from `offset` on.
 void add_trim(Mutation& mutation, FileId file, uint64_t offset);

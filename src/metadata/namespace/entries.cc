@@ -99,8 +99,8 @@ Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp
   EntryGrant grant{latched.entry->file, latched.entry->type};
   if (operation.shard.has_inode_of(grant.file)) {
     CO_ASSIGN_OR_RETURN(const InodeGrant inode, co_await grant_inode(operation, grant.file));
-    if (request.requests_contents)
-      grant.contents = co_await read_small_file(operation.shard, inode.state);
+    if (!request.ranges.empty())
+      grant.contents = co_await read_settled_ranges(operation, inode.state, request.ranges);
     grant.inode = inode;
   }
   grant.is_delegated = !operation.attempt.is_read_only() &&

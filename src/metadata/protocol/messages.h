@@ -2,6 +2,8 @@
 
 // The requests of a node's file system client to shard primaries, and the calls back to it.
 
+#include <algorithm>
+
 #include "metadata/protocol/byte_mask.h"
 #include "metadata/protocol/data_condition.h"
 #include "metadata/protocol/file_lock.h"
@@ -60,17 +62,34 @@ struct InodeGrant {
 struct EntryGrant {
   FileId file;
   FileType type = FileType::kRegular;
-  bool is_delegated = false;          ///< The primary sends a `Recall` before the entry changes.
-  std::optional<InodeGrant> inode;    ///< Present if the inode is in the entry's shard.
-  std::optional<BlockList> contents;  ///< Of the whole file, in the version of `inode`.
+  bool is_delegated = false;        ///< The primary sends a `Recall` before the entry changes.
+  std::optional<InodeGrant> inode;  ///< Present if the inode is in the entry's shard.
+  /// For each of `LookUp::ranges`, up to the size, in the version of `inode`. See
+  /// `read_settled_ranges`.
+  std::vector<std::optional<BlockList>> contents;
 };
 
 struct LookUp {
   MAYFLY_SHARD_REQUEST("metadata.look_up", kMetadata, kReadRecords);
+  static constexpr size_t kMaxRangeCount = 8;
   using Reply = EntryGrant;
 
   EntryName name;
-  bool requests_contents = false;  ///< See `read_small_file`.
+  std::vector<ByteRange> ranges;  ///< File data that the reply should have, if that costs no wait.
+
+  bool is_valid() const {
+    return ranges.size() <= kMaxRangeCount && count_data_bytes() < kMinBulkBytes &&
+           std::ranges::all_of(
+               ranges,
+               [](ByteRange range) {
+                 return range.begin < range.end && range.get_length() < kMinBulkBytes;
+               });
+  }
+  uint64_t count_data_bytes() const {
+    uint64_t byte_count = 0;
+    for (const ByteRange range : ranges) byte_count += range.get_length();
+    return byte_count;
+  }
 };
 
 /// Creates an entry and its inode, or fails with EEXIST. The sender becomes a writer of a new

@@ -65,12 +65,17 @@ struct RequestBatch {
   static constexpr std::string_view kName = "replication.request_batch";
   static constexpr Channel kChannel = Channel::kMetadata;
   static constexpr size_t kMaxSize = 64;
-  using Reply = std::vector<Result<std::string>>;
+  static constexpr uint64_t kMaxDataBytes = 512 * kKiB;
+  using Reply = std::vector<Result<Encoded>>;
 
   uint32_t message_type = 0;
   std::vector<std::string> requests;
+  uint64_t data_bytes =
+      0;  ///< Bounds the file data of the replies, whose memory is reserved first.
+  /// After this time, the requests that are still being served get kNotServing.
+  std::optional<uint32_t> timeout_ms;
 
-  bool is_valid() const { return requests.size() <= kMaxSize; }
+  bool is_valid() const { return requests.size() <= kMaxSize && data_bytes <= kMaxDataBytes; }
 };
 
 /// Makes the primary reject every attempt of request `id` that it has not executed yet.

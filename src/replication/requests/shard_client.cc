@@ -95,8 +95,9 @@ Task<Result<Encoded>> ShardClient::call_encoded(
         const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;
         options.deadline = std::min(options.deadline, context_.executor.get_time() + timeout);
       }
-      Result<Encoded> reply = co_await context_.endpoint.call_encoded(
-          *server, traits.message_type, traits.channel, encode_attempt(header), options);
+      Result<Encoded> reply =
+          co_await send_attempt(*server, traits, encode_attempt(header), options,
+                                scope.is_batched && header.attempt == 0);
       if (reply.get_code() == kSpacePending &&
           space_wait.record_refusal(context_, shard, options.deadline)) {
         co_return Error{ENOSPC};
@@ -118,6 +119,17 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     }
     if (scope.payload) scope.payload->release_data();
   }
+}
+
+Task<Result<Encoded>> ShardClient::send_attempt(NodeId server, RequestTraits traits, Encoded body,
+                                                CallOptions options, bool may_batch) {
+  if (may_batch && traits.access != Access::kMutate && server != context_.get_self() &&
+      traits.data_bytes < kMinBulkBytes) {
+    return batcher_.send_request({server, traits.message_type, traits.channel},
+                                 std::move(body.bytes), traits.data_bytes, options);
+  }
+  return context_.endpoint.call_encoded(server, traits.message_type, traits.channel,
+                                        std::move(body), options);
 }
 
 Task<> ShardClient::cancel_request(ShardId shard, RequestId id) {
@@ -173,15 +185,14 @@ Task<Status> ShardClient::call_batch(Fanout& fanout, std::span<const size_t> ind
   }
   for (size_t position = 0; position < indexes.size(); ++position) {
     const size_t index = indexes[position];
-    Result<std::string>& reply = (*replies)[position];
+    Result<Encoded>& reply = (*replies)[position];
     if (is_retryable(reply.get_code())) {
       const auto encode_attempt = std::bind_front(fanout.encode_attempt, index);
-      CO_ASSIGN_OR_RETURN(
-          Encoded retried,
-          co_await call_encoded(fanout.shards[index], fanout.traits, encode_attempt, fanout.scope));
-      reply = std::move(retried.bytes);
+      reply =
+          co_await call_encoded(fanout.shards[index], fanout.traits, encode_attempt, fanout.scope);
     }
-    CO_ASSIGN_OR_RETURN(fanout.replies[index], std::move(reply));
+    CO_RETURN_IF_ERROR(reply);
+    fanout.replies[index] = std::move(reply->bytes);
   }
   co_return {};
 }

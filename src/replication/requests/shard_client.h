@@ -7,7 +7,7 @@
 
 #include "replication/node_context.h"
 #include "replication/requests/deadline.h"
-#include "replication/requests/request.h"
+#include "replication/requests/request_batcher.h"
 
 namespace mayfly {
 
@@ -36,6 +36,7 @@ struct RequestScope {
   bool is_refusable = false;
   std::optional<ShardTerm> sender_term;  ///< See `RequestHeader`. The call fails once it has ended.
   RequestPayload* payload = nullptr;
+  bool is_batched = false;  ///< The first attempt of a small read uses the `RequestBatcher`.
 };
 
 /// Sends requests to the primaries of shards, and repeats them across lost messages and failovers.
@@ -123,6 +124,8 @@ class ShardClient {
   Task<Result<Encoded>> call_encoded(
       ShardId shard, RequestTraits traits,
       absl::FunctionRef<Encoded(const RequestHeader&)> encode_attempt, RequestScope scope);
+  Task<Result<Encoded>> send_attempt(NodeId server, RequestTraits traits, Encoded body,
+                                     CallOptions options, bool may_batch);
   Task<> cancel_request(ShardId shard, RequestId id);
   Task<Status> call_fanout(Fanout& fanout);
   Task<Status> call_batch(Fanout& fanout, std::span<const size_t> indexes);
@@ -132,6 +135,7 @@ class ShardClient {
 
   const NodeContext& context_;
   RunningClock clock_{context_.executor};
+  RequestBatcher batcher_{context_};
   uint64_t next_serial_ = 1;
   absl::flat_hash_set<std::pair<ShardId, uint16_t>> used_slots_;
   IntrusiveList<PendingMutation> pending_mutations_;  ///< Oldest first.

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/verify.h"
 #include "replication/recovery/read_repair.h"
+#include "replication/requests/request_batcher.h"
 #include "replication/space/space.h"
 #include "replication/stream/page_export.h"
 
@@ -58,9 +59,18 @@ Task<Result<Reservation>> reserve_shard_space(const NodeContext& context, SpaceL
 }  // namespace
 
 Task<Status> ShardOperation::acquire_reply_memory(uint64_t bytes) {
+  if (call_.has_reply_memory) co_return {};
   CO_ASSIGN_OR_RETURN(call_.reply_credit,
                       co_await replicas_.acquire_reply_memory(call_.sender, bytes));
   co_return {};
+}
+
+bool ShardOperation::try_acquire_reply_memory(uint64_t bytes) {
+  if (call_.has_reply_memory) return true;
+  std::optional<Credit> credit = replicas_.try_acquire_reply_memory(call_.sender, bytes);
+  if (!credit) return false;
+  call_.reply_credit = *std::move(credit);
+  return true;
 }
 
 Task<Status> ShardOperation::reserve_space(Space space) {
@@ -241,13 +251,11 @@ Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& opera
 Task<Result<RequestBatch::Reply>> ShardServer::serve_batch(CallContext& call, RequestBatch batch) {
   const auto handler = handlers_.find(batch.message_type);
   if (handler == handlers_.end()) co_return Error{ENOSYS};
-  RequestBatch::Reply replies;
-  for (std::string& request : batch.requests) {
-    Result<Encoded> reply = co_await handler->second(call, {std::move(request)});
-    call.reply_credit = {};
-    replies.push_back(reply ? Result<std::string>(std::move(reply->bytes)) : reply.get_error());
+  if (batch.data_bytes > 0) {
+    CO_ASSIGN_OR_RETURN(call.reply_credit,
+                        co_await replicas_.acquire_reply_memory(call.sender, batch.data_bytes));
   }
-  co_return replies;
+  co_return co_await serve_batched_requests(handler->second, call.sender, std::move(batch));
 }
 
 }  // namespace mayfly

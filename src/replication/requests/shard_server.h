@@ -16,6 +16,7 @@ class ShardOperation {
 
   /// Accounts for `bytes` of reply payload until the reply is sent.
   Task<Status> acquire_reply_memory(uint64_t bytes);
+  bool try_acquire_reply_memory(uint64_t bytes);
 
   /// Secures `space` for the next mutation, for a request whose size only its handler knows.
   Task<Status> reserve_space(Space space);

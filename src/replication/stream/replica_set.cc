@@ -59,13 +59,18 @@ std::shared_ptr<PrimaryShard> ReplicaSet::open_read_only(ShardId shard) const {
 }
 
 Task<Result<Credit>> ReplicaSet::acquire_reply_memory(NodeId reader, uint64_t bytes) {
-  std::optional<Credit> credit = reply_memory_.try_acquire(bytes);
-  if (!credit) credit = context_.store.try_lend_memory(LoanPurpose::kReply, bytes);
+  std::optional<Credit> credit = try_acquire_reply_memory(reader, bytes);
   if (!credit) credit = co_await reply_memory_.acquire(bytes);
   if (reader != context_.get_self() && !context_.get_view().is_member(reader)) {
     co_return Error{kNotServing};
   }
   co_return *std::move(credit);
+}
+
+std::optional<Credit> ReplicaSet::try_acquire_reply_memory(NodeId reader, uint64_t bytes) {
+  if (reader != context_.get_self() && !context_.get_view().is_member(reader)) return std::nullopt;
+  std::optional<Credit> credit = reply_memory_.try_acquire(bytes);
+  return credit ? std::move(credit) : context_.store.try_lend_memory(LoanPurpose::kReply, bytes);
 }
 
 std::shared_ptr<Replica> ReplicaSet::find_replica(ShardId shard, Epoch created) const {

@@ -32,6 +32,7 @@ class ReplicaSet {
   /// node and evicted: its link may pass requests but no data, and each undelivered reply would
   /// block the members' reads and this node's promotions until its connection times out.
   Task<Result<Credit>> acquire_reply_memory(NodeId reader, uint64_t bytes);
+  std::optional<Credit> try_acquire_reply_memory(NodeId reader, uint64_t bytes);
 
   void record_application_request() { reprotector_.record_application_request(); }
 

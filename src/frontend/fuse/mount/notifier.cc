@@ -49,7 +49,7 @@ Task<Status> Notifier::invalidate_pages(FileRange range, uint64_t minimum_size) 
   co_return status;
 }
 
-Task<> Notifier::wait_for_directory_lock(uint64_t node, std::string name) {
+Task<bool> Notifier::wait_for_directory_lock(uint64_t node, std::string name) {
   // The notification takes the lock, in recent kernels only if the name is cached. It must not drop
   // that entry, which may be of a new file. Before FUSE_EXPIRE_ONLY it therefore names none.
   constexpr uint32_t kExpireOnlyFlag = 1;
@@ -61,7 +61,8 @@ Task<> Notifier::wait_for_directory_lock(uint64_t node, std::string name) {
     return send_message(device, {.error = FUSE_NOTIFY_INVAL_ENTRY}, view_bytes(entry),
                         {name.data(), name.size() + 1});
   };
-  co_await threads_.run_operation(std::move(notify));
+  const int code = co_await threads_.run_operation(std::move(notify));
+  co_return code == 0 || !has_flag;
 }
 
 Task<Result<Page>> Notifier::retrieve_page(FileId file, uint64_t offset) {

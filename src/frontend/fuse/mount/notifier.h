@@ -25,8 +25,8 @@ class Notifier final : public KernelPages {
   void invalidate_attributes(FileId file) const override;
 
   /// Returns once each call that has looked up `name` under the lock of the directory `node` has
-  /// released that lock.
-  Task<> wait_for_directory_lock(uint64_t node, std::string name);
+  /// released that lock. The result is true if that also holds for the other names.
+  Task<bool> wait_for_directory_lock(uint64_t node, std::string name);
 
   /// Has the changes of this object and of `PrivateFiles`.
   KernelSizes& get_sizes() { return sizes_; }

@@ -140,9 +140,13 @@ class SessionServer final : public FuseServer {
   KernelFiles& get_kernel_files() override { return files_; }
 
  private:
-  Task<> wait_for_directory_lock(EntryName entry) {
-    for (const uint64_t node : nodes_.list_nodes(entry.directory))
-      co_await notifier_.wait_for_directory_lock(node, entry.name);
+  Task<bool> wait_for_directory_lock(EntryName entry) {
+    bool has_had_locks = true;
+    for (const uint64_t node : nodes_.list_nodes(entry.directory)) {
+      const bool has_had_lock = co_await notifier_.wait_for_directory_lock(node, entry.name);
+      has_had_locks = has_had_locks && has_had_lock;
+    }
+    co_return has_had_locks;
   }
 
   Task<bool> may_hold_inode_lock(pid_t thread) {

@@ -25,7 +25,8 @@ class MovedFiles {
   using RenameQuery = std::function<Task<std::optional<RenameCall>>(pid_t thread)>;
 
   struct KernelEntries {
-    std::function<Task<>(EntryName)> wait_for_lock;  ///< See `Notifier::wait_for_directory_lock`.
+    /// See `Notifier::wait_for_directory_lock`.
+    std::function<Task<bool>(EntryName)> wait_for_lock;
     std::function<bool(const EntryName&)> may_be_cached;  ///< See `DirectoryNodes::may_have_entry`.
   };
 
@@ -37,8 +38,10 @@ class MovedFiles {
     kAbsent,  ///< Only for the new name. With RENAME_NOREPLACE, the kernel refuses any entry there.
   };
 
-  MovedFiles(FileSystem& file_system, RenameQuery find_rename_call)
-      : file_system_(file_system), find_rename_call_(std::move(find_rename_call)) {}
+  MovedFiles(Executor& executor, FileSystem& file_system, RenameQuery find_rename_call)
+      : executor_(executor),
+        file_system_(file_system),
+        find_rename_call_(std::move(find_rename_call)) {}
 
   /// Without them, no hidden call counts as a `rename`.
   void set_kernel_entries(KernelEntries entries) { kernel_entries_ = std::move(entries); }
@@ -63,7 +66,6 @@ class MovedFiles {
   struct RecentLookups {
     Lookup previous;
     Lookup last;
-    uint64_t serial = 0;
   };
 
   /// The wait for a directory's lock.
@@ -72,31 +74,44 @@ class MovedFiles {
     Condition passed;
   };
 
-  /// A name under which a hidden `rename` may have found its file.
+  /// A name under which a hidden `rename` may have found its file. It is forgotten only once that
+  /// call cannot hold the lock of its directory any more.
   struct HiddenSource {
     EntryName name;
     uint64_t serial = 0;
     std::shared_ptr<Barrier> barrier;
+    std::vector<EntryName> excluded_targets;  ///< Names that are not the target of that call.
   };
 
-  std::optional<EntryName> find_previous_name(Caller caller, const EntryName& name,
-                                              FileId file) const;
+  using Links = std::vector<std::pair<FileId, EntryName>>;
+
+  static constexpr size_t kMinThreadLimit = 4096;
+
+  std::vector<EntryName> list_previous_names(Caller caller, const EntryName& name,
+                                             FileId file) const;
   Task<Answer> answer_moved_file(Caller caller, EntryName name, EntryName previous, Attributes file,
                                  bool may_repeat_call);
   Task<Answer> answer_hidden_call(EntryName name, EntryName previous, Attributes file,
                                   bool may_repeat_call);
-  Task<> pass_barrier(FileId file, EntryName name, std::shared_ptr<Barrier> barrier);
-  HiddenSource& record_hidden_source(FileId file, EntryName name);
+  void record_hidden_lookup(FileId file, const EntryName& name);
+  HiddenSource& get_hidden_source(FileId file, const EntryName& name);
+  void erase_hidden_source(FileId file, const EntryName& name, const Barrier* barrier);
+  void retire_old_sources();
 
+  /// Forgets `sources`, which are in one directory, once the server has had its lock.
+  std::shared_ptr<Barrier> start_barrier(Links sources);
+  Task<> pass_barrier(Links sources, std::shared_ptr<Barrier> barrier);
+
+  Executor& executor_;
   FileSystem& file_system_;
   std::optional<KernelEntries> kernel_entries_;
   RenameQuery find_rename_call_;
   absl::flat_hash_map<pid_t, RecentLookups> lookups_;
+  size_t thread_limit_ = kMinThreadLimit;  ///< At this size, `lookups_` drops the ended threads.
   /// Has each lookup of the threads with the id 0, which cannot be told apart.
-  absl::flat_hash_map<FileId, HiddenSource> hidden_sources_;
+  absl::flat_hash_map<FileId, std::vector<HiddenSource>> hidden_sources_;
   absl::flat_hash_map<std::pair<FileId, std::string>, FileId> hidden_files_;  ///< The inverse.
-  uint64_t lookup_count_ = 0;
-  uint64_t hidden_source_count_ = 0;
+  uint64_t hidden_lookup_count_ = 0;
 };
 
 }  // namespace mayfly

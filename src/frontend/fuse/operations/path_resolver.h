@@ -36,7 +36,7 @@ class PathResolver {
       })
       : executor_(executor),
         file_system_(file_system),
-        moved_files_(file_system, std::move(find_rename_call)) {}
+        moved_files_(executor, file_system, std::move(find_rename_call)) {}
 
   /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);

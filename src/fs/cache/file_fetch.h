@@ -1,0 +1,34 @@
+#pragma once
+
+#include "fs/api/client.h"
+
+namespace mayfly {
+
+struct FetchItem {
+  EntryName name;
+  FileId file;  ///< If it is set, `name` is ignored.
+  /// Each has at most `kMaxIoSize` bytes, and begins at a multiple of `kBlockSize`.
+  std::vector<ByteRange> ranges;
+};
+
+struct FetchedRange {
+  ByteRange range;
+  BlockList blocks;  ///< Verified. The gaps between them are holes.
+};
+
+struct FetchedFile {
+  FileRef file;
+  Attributes attributes;
+  /// The non-empty parts of the item's ranges within the size, with the data of
+  /// `attributes.version`. There are none unless the file was `BlockCache::is_cacheable`.
+  std::vector<FetchedRange> ranges;
+};
+
+/// Fetches, caches and exports the entry and the inode of `item`, and returns its data, for whose
+/// memory the caller accounts. That takes one round trip if the data is in the RAM of the entry's
+/// shard. With `scope.is_batched`, concurrent calls share their messages.
+///
+/// It is one attempt: it fails with kConflict if the file changes meanwhile.
+Task<Result<FetchedFile>> fetch_file(Client& client, FetchItem item, RequestScope scope);
+
+}  // namespace mayfly
