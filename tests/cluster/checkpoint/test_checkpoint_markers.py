@@ -72,7 +72,7 @@ def run_worker(rank):
 for rank in range(6):
     threading.Thread(target=run_worker, args=(rank,)).start()
 marker = pathlib.Path(sys.argv[1], "DONE0")
-while not marker.exists() or int(marker.read_text()) < 20:
+while not marker.exists() or int(marker.read_text() or 0) < 20:
     time.sleep(0.05)
 os.kill(os.getpid(), signal.SIGKILL)
 """
@@ -82,8 +82,14 @@ def test_independent_workers_have_whole_parts_or_an_unclean_commit(store, tmp_pa
     archive = tmp_path / "archive"
     store.run_job(3, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE*", "--",
                   sys.executable, "-c", INDEPENDENT_WORKERS, archive, expected_code=None)
-    assert int((archive / "DONE0").read_text()) >= 20
+    last_step = (archive / "DONE0").read_text()
     warning = store.run_cli("recover", archive).stderr
+    if not last_step:
+        # Another worker's marker has declared an instant between the truncate and the write.
+        assert '"DONE0"' in warning
+        [next_step] = set((archive / "part0").read_text().split())
+        last_step = int(next_step) - 1
+    assert int(last_step) >= 20
     for rank in range(6):
         if f'"part{rank}"' in warning or f'"DONE{rank}"' in warning:
             continue
