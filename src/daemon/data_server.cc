@@ -73,6 +73,7 @@ class DataServer {
                            mount.get_directory(), get_budget()));
     const ipc::Context context{file_system,
                                node_->get_file_cache(),
+                               node_->get_prefetcher(),
                                *membership_,
                                fuse_server_->get_kernel_files(),
                                block_memory_.descriptor.get(),

@@ -5,6 +5,7 @@
 #include "fs/cache/block_cache.h"
 #include "fs/cache/cache_lending.h"
 #include "fs/imports/import_control.h"
+#include "fs/prefetch/prefetcher.h"
 #include "metadata/files/damaged_files.h"
 #include "metadata/metadata_service.h"
 #include "metadata/protocol/records.h"
@@ -31,6 +32,7 @@ struct Node::Components {
   MetadataService metadata{context, replicas, shard_server, shard_client};
   BlockCache blocks{block_cache_region, context.budget.readahead_bytes};
   Client client{context, shard_client, cache, blocks, ledger};
+  Prefetcher prefetcher{client};
   ImportControl import_control{client, metadata.get_importer()};
   std::unique_ptr<FileSystem> file_system = create_cluster_file_system(client, io_timeout);
 };
@@ -42,6 +44,7 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
                          options.io_timeout,
                          options.block_cache_region}) {
   components_->client.locality = options.locality;
+  components_->client.prefetcher = &components_->prefetcher;
   serve_backup_reads(components_->context, components_->replicas);
   start_client(components_->client);
   executor.spawn(lend_cache_memory(components_->client));
@@ -57,6 +60,8 @@ Node::~Node() = default;
 FileSystem& Node::get_file_system() { return *components_->file_system; }
 
 Client& Node::get_client() { return components_->client; }
+
+Prefetcher& Node::get_prefetcher() { return components_->prefetcher; }
 
 FileCache& Node::get_file_cache() { return components_->cache; }
 

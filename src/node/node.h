@@ -16,6 +16,7 @@ namespace mayfly {
 
 class ClientMemory;
 class FileCache;
+class Prefetcher;
 class ImportControl;
 struct Client;
 
@@ -45,6 +46,7 @@ class Node {
   FileSystem& get_file_system();
   Client& get_client();
   FileCache& get_file_cache();
+  Prefetcher& get_prefetcher();
   ClientMemory& get_client_memory();
   ImportControl& get_import_control();
   TrafficCounters get_counters() const;

@@ -16,6 +16,9 @@ struct TrafficCounters {
   uint64_t written_bytes = 0;  ///< By this node's applications.
   /// Excludes what the page cache or the preload library serves without a request to the daemon.
   uint64_t read_bytes = 0;
+  /// Reads of a file or a stride that were fetched ahead, and then happened or were passed over.
+  uint64_t prefetch_hits = 0;
+  uint64_t prefetch_wasted = 0;
   /// File data that staging has put into the store or read from it. A repeated copy counts again.
   uint64_t staged_in_bytes = 0;
   uint64_t staged_out_bytes = 0;

@@ -23,7 +23,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "client/protocol/access_log.h"
+#include "fs/prefetch/access_log.h"
 
 namespace mayfly::ipc {
 

@@ -6,7 +6,8 @@
 
 namespace mayfly {
 class FileCache;
-}
+class Prefetcher;
+}  // namespace mayfly
 
 namespace mayfly::ipc {
 
@@ -14,6 +15,7 @@ namespace mayfly::ipc {
 struct Context {
   FileSystem& file_system;
   FileCache& cache;
+  Prefetcher& prefetcher;
   const Membership& membership;
   KernelFiles& kernel_files;
   int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.

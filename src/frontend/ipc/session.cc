@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "client/protocol/futex.h"
+#include "fs/prefetch/prefetcher.h"
 
 namespace mayfly::ipc {
 namespace {
@@ -32,7 +33,10 @@ Session::Session(Executor& executor, const Context& context, MirrorWriter& mirro
       process_{get_peer_process_id(socket_->get()), ::getsid} {}
 
 void Session::start_serving() {
-  executor_.post([this] { publish_lease(); });
+  executor_.post([this] {
+    context_.prefetcher.add_log(process_.id, header_.access_log);
+    publish_lease();
+  });
   receive_doorbell();
 }
 
@@ -53,7 +57,9 @@ void Session::receive_doorbell() {
 }
 
 bool Session::poll_events() {
-  if (!is_polled_ || header_.submitted_slots == 0) return false;
+  if (!is_polled_ || (header_.submitted_slots == 0 && !header_.access_log.is_batch_ready()))
+    return false;
+  header_.access_log.take_batch();
   IoThread::record_request();
   executor_.post([this, slots = header_.submitted_slots.exchange(0)] { start_requests(slots); });
   return true;
@@ -66,6 +72,7 @@ void Session::end_polling() {
 }
 
 void Session::start_requests(SlotMask slots) {
+  context_.prefetcher.read_log(process_.id);
   slots &= ~busy_slots_;
   busy_slots_ |= slots;
   for (; slots != 0; slots &= slots - 1) {
@@ -95,6 +102,7 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
 }
 
 Task<> Session::end_session(std::shared_ptr<Session> self) {
+  context_.prefetcher.remove_log(process_.id, header_.access_log);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }

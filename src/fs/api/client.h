@@ -17,6 +17,7 @@
 namespace mayfly {
 
 class BlockCache;
+class Prefetcher;
 struct Importer;
 
 /// The parts of a node that the file operations use.
@@ -36,7 +37,8 @@ struct Client {
   ListingCache listings{node, client_memory};
   const Importer* importer = nullptr;  ///< Is set, with its source, before any import begins.
   ArrivedChunks arrived_chunks;
-  ImportPrefetcher prefetcher;
+  ImportPrefetcher import_prefetcher;
+  Prefetcher* prefetcher = nullptr;       ///< Is set before the first operation.
   std::vector<FileId> unreported_damage;  ///< See `mark_damaged`.
   LockQueues lock_queues;
   SurvivorLocks survivor_locks{node, shards, cache};

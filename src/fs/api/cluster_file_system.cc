@@ -15,6 +15,7 @@
 #include "fs/namespace/listing.h"
 #include "fs/namespace/names.h"
 #include "fs/namespace/sorted_listing.h"
+#include "fs/prefetch/prefetcher.h"
 
 namespace mayfly {
 namespace {
@@ -233,7 +234,11 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
-    return run_in_directory(cursor.directory, kReadNames, list_entries, std::ref(cursor));
+    CO_ASSIGN_OR_RETURN(
+        std::vector<DirectoryEntry> entries,
+        co_await run_in_directory(cursor.directory, kReadNames, list_entries, std::ref(cursor)));
+    client_.prefetcher->record_listing(entries);
+    co_return entries;
   }
 
   Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
@@ -490,8 +495,8 @@ class ClusterFileSystem final : public FileSystem {
     if constexpr (std::same_as<T, ReadResult>) {
       if (result) count_read_bytes(result->length);
       if (result && may_prefetch) {
-        client_.prefetcher.record_read(client_, file->get_state(), offset, result->length,
-                                       client_.node.executor.get_time() - start_time);
+        client_.import_prefetcher.record_read(client_, file->get_state(), offset, result->length,
+                                              client_.node.executor.get_time() - start_time);
       }
     } else {
       if (result) count_written_bytes(length);

@@ -5,10 +5,6 @@ namespace {
 
 constexpr size_t kRunCount = 1021;
 constexpr uint64_t kMaxReadahead = 8 * kMiB;
-
-/// Programs that read whole files use large calls. Smaller consecutive reads are often row slabs of
-/// neighbouring processes, which end without notice, so they get only a fraction of their run.
-constexpr uint64_t kLargeRead = 128 * kKiB;
 constexpr uint64_t kLargeReadFactor = 2;
 constexpr uint64_t kSmallReadDivisor = 4;
 
@@ -26,19 +22,23 @@ bool AccessHistory::record_block_reads(BlockKey first, uint64_t block_count) {
 }
 
 uint64_t AccessHistory::record_read_position(FileId file, uint64_t begin, uint64_t end) {
-  const Run previous = get_run(file, begin);
-  const bool continues = previous.file == file && previous.end == begin;
+  const bool continues = continues_run(file, begin);
   const uint64_t length = end - begin;
-  const uint64_t run_length = length + (continues ? previous.length : 0);
-  get_run(file, end) = {file, end, run_length};
+  const uint64_t run_length = length + (continues ? runs_[get_run_index(file, begin)].length : 0);
+  runs_[get_run_index(file, end)] = {file, end, run_length};
   if (!continues && begin > 0) return 0;
   const uint64_t readahead =
       length >= kLargeRead ? kLargeReadFactor * run_length : run_length / kSmallReadDivisor;
   return readahead < length ? 0 : std::min(readahead, kMaxReadahead);
 }
 
-AccessHistory::Run& AccessHistory::get_run(FileId file, uint64_t end) {
-  return runs_[BlockKey{file, 0, end}.get_hash() % runs_.size()];
+bool AccessHistory::continues_run(FileId file, uint64_t offset) const {
+  const Run& run = runs_[get_run_index(file, offset)];
+  return run.file == file && run.end == offset;
+}
+
+size_t AccessHistory::get_run_index(FileId file, uint64_t end) const {
+  return BlockKey{file, 0, end}.get_hash() % runs_.size();
 }
 
 }  // namespace mayfly

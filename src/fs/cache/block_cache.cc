@@ -14,6 +14,8 @@ constexpr Duration kReadaheadRetention = 200ms;
 constexpr Duration kLoanCheckInterval = 1s;
 /// Releasing this much memory occupies a thread for a few milliseconds.
 constexpr uint64_t kReleaseStepBytes = 16 * kMiB;
+/// The part of the table, as a divisor, that one run of small reads may fetch ahead.
+constexpr uint64_t kSmallReadaheadDivisor = 4;
 
 uint64_t round_down(uint64_t offset) { return offset - offset % kBlockSize; }
 
@@ -36,7 +38,9 @@ bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
 Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,
                                                uint64_t end, RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
-  const uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
+  uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
+  if (end - begin < kLargeRead && can_prefetch())
+    read_ahead_into_table(reader, {begin, end}, std::exchange(readahead, 0));
   BlockList blocks;
   while (begin < end) {
     if (table_.contains(reader.get_key(begin)))
@@ -51,14 +55,104 @@ void BlockCache::insert_small_file(const Attributes& file, const BlockList& cont
   if (is_table_suspended_ || file.size > kBlockSize || !are_blocks_within(contents, 0, file.size) ||
       !verify_blocks(contents))
     return;
-  table_.insert_block({file.id, file.version, 0}, [&](std::span<std::byte> bytes) {
-    copy_blocks(contents, 0, bytes.first(file.size));
-  });
+  ++inserted_block_count_;
+  table_.insert_block(
+      {file.id, file.version, 0}, get_priority(true),
+      [&](std::span<std::byte> bytes) { copy_blocks(contents, 0, bytes.first(file.size)); });
+}
+
+bool BlockCache::prefetch_ranges(Client& client, const FileState& file,
+                                 std::span<const ByteRange> ranges, RequestScope scope) {
+  const Reader reader{client, file.inode.attributes, scope};
+  bool has_started = false;
+  for (const ByteRange& range : ranges) has_started |= prefetch_range(reader, range);
+  return has_started;
+}
+
+Task<> BlockCache::insert_prefetched(const Attributes& file, std::span<const FetchedRange> ranges) {
+  return insert_ranges(file, ranges, /*is_retained=*/true);
+}
+
+bool BlockCache::record_hit(Client& client, const FileState& file, ByteRange range,
+                            RequestScope scope) {
+  const Reader reader{client, file.inode.attributes, scope};
+  record_block_reads(reader, range);
+  const uint64_t readahead = history_.record_read_position(file.get_id(), range.begin, range.end);
+  return range.get_length() < kLargeRead && read_ahead_into_table(reader, range, readahead);
+}
+
+bool BlockCache::prefetch_range(const Reader& reader, ByteRange range) {
+  const uint64_t limit = reader.round_up(range.end);
+  bool has_started = false;
+  for (uint64_t offset = round_down(range.begin); offset < limit && can_prefetch();) {
+    if (table_.contains(reader.get_key(offset))) {
+      table_.set_priority(reader.get_key(offset), get_priority(/*is_retained=*/true));
+      offset += kBlockSize;
+      continue;
+    }
+    std::shared_ptr<Fetch> fetch = find_next_fetch(reader, offset);
+    if (!fetch || fetch->range.begin > offset) {
+      uint64_t end = offset + kBlockSize;
+      while (end < limit && end % kMaxIoSize != 0 && !table_.contains(reader.get_key(end)))
+        end += kBlockSize;
+      end = std::min(end, limit);
+      auto memory = reserve_readahead_memory(reader.client.node, end - offset);
+      if (!memory) break;
+      fetch = start_fetch(reader, offset, end, std::move(memory));
+      fetch->is_for_table = has_started = true;
+    }
+    offset = fetch->range.end;
+  }
+  return has_started;
+}
+
+/// The next reads then need no request. Only a read that completes a piece extends the range.
+bool BlockCache::read_ahead_into_table(const Reader& reader, ByteRange read, uint64_t readahead) {
+  const uint64_t table_bytes = table_.get_capacity() * kBlockSize;
+  readahead = std::min({readahead, kMaxIoSize / 2, table_bytes / kSmallReadaheadDivisor});
+  const uint64_t piece_length = std::bit_floor(std::max(readahead / 2, kBlockSize));
+  if (readahead == 0 || read.begin / piece_length == read.end / piece_length) return false;
+  const uint64_t end = divide_rounding_up(read.end + readahead, piece_length) * piece_length;
+  return prefetch_range(reader, {reader.round_up(read.end), end});
+}
+
+bool BlockCache::record_block_reads(const Reader& reader, ByteRange range) {
+  const uint64_t first = round_down(range.begin);
+  const bool is_repeated = history_.record_block_reads(
+      reader.get_key(first), divide_rounding_up(range.end - first, kBlockSize));
+  for (uint64_t offset = first; offset < range.end; offset += kBlockSize)
+    table_.set_priority(reader.get_key(offset), get_priority(is_repeated));
+  return is_repeated;
+}
+
+Task<> BlockCache::insert_ranges(const Attributes& file, std::span<const FetchedRange> ranges,
+                                 bool is_retained) {
+  if (is_table_suspended_ || ranges.empty()) co_return;
+  uint64_t byte_count = 0;
+  for (const FetchedRange& part : ranges) byte_count += part.range.get_length();
+  inserted_block_count_ += divide_rounding_up(byte_count, kBlockSize);
+  const uint64_t priority = get_priority(is_retained);
+  ++insertion_count_;
+  co_await RunUnlocked(
+      [&] {
+        for (const auto& [range, blocks] : ranges) {
+          for (uint64_t offset = range.begin; offset < range.end; offset += kBlockSize) {
+            const uint64_t end = std::min(offset + kBlockSize, file.size);
+            const auto copy_block = [&](std::span<std::byte> bytes) {
+              copy_blocks(slice_blocks(blocks, offset, end), offset, bytes.first(end - offset));
+            };
+            table_.insert_block({file.id, file.version, offset / kBlockSize}, priority, copy_block);
+          }
+        }
+      },
+      byte_count >= kMinBulkBytes);
+  --insertion_count_;
 }
 
 Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
                                            BlockList& blocks) {
   const std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
+  const uint64_t first = begin;
   co_await RunUnlocked([&] {
     while (begin < end) {
       const auto length = static_cast<uint16_t>(std::min(reader.round_up(begin + 1), end) - begin);
@@ -69,8 +163,10 @@ Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin,
       begin += length;
     }
   });
+  if (begin > first) record_block_reads(reader, {first, begin});
   // Small reads put a fetch's last block into the table before they have finished it.
-  if (fetch && fetch->blocks && fetch->range.end <= begin) remove_fetch(*fetch);
+  if (fetch && fetch->blocks && !fetch->is_for_table && fetch->range.end <= begin)
+    remove_fetch(*fetch);
   co_return begin;
 }
 
@@ -81,6 +177,7 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
   std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
   if (!fetch || fetch->range.begin > begin)
     fetch = start_fetch(reader, first, reader.round_up(end), std::nullopt);
+  const bool is_small = end - begin < kLargeRead;
   const ReadaheadWindow window = start_readahead(reader, reader.round_up(end), readahead);
   while (!fetch->blocks && !reader.scope.deadline.has_passed()) {
     co_await fetch->completed.wait(reader.scope.deadline.get_earliest_time());
@@ -102,20 +199,13 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
 
   const BlockList& fetched = **fetch->blocks;
   end = std::min(end, fetch->range.end);
-  if (end == fetch->range.end) remove_fetch(*fetch);
   append_blocks(blocks, slice_blocks(fetched, begin, end));
-  if (history_.record_block_reads(reader.get_key(first),
-                                  divide_rounding_up(end - first, kBlockSize)) &&
-      !is_table_suspended_) {
-    ++insertion_count_;
-    co_await RunUnlocked([&] {
-      for (uint64_t offset = first; offset < end; offset += kBlockSize) {
-        table_.insert_block(reader.get_key(offset), [&](std::span<std::byte> bytes) {
-          copy_blocks(slice_blocks(fetched, offset, offset + kBlockSize), offset, bytes);
-        });
-      }
-    });
-    --insertion_count_;
+  const bool is_repeated = record_block_reads(reader, {begin, end});
+  if (fetch->is_for_table) co_return end;
+  if (end == fetch->range.end) remove_fetch(*fetch);
+  if (is_small || is_repeated) {
+    const FetchedRange range{{first, end}, slice_blocks(fetched, first, reader.round_up(end))};
+    co_await insert_ranges(reader.file, {&range, 1}, is_repeated);
   }
   co_return end;
 }
@@ -167,6 +257,13 @@ Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, Reque
     fetch->blocks = Error{kConflict};
   }
   fetch->completed.notify_all();
+  if (fetch->is_for_table && *fetch->blocks) {
+    const Attributes attributes = file->inode.attributes;
+    const FetchedRange range{{fetch->range.begin, fetch->range.end}, **fetch->blocks};
+    file.reset();
+    co_await insert_prefetched(attributes, {&range, 1});
+    co_return remove_fetch(*fetch);
+  }
   if (!fetch->readahead_memory || !*fetch->blocks) co_return remove_fetch(*fetch);
   Executor& executor = client.node.executor;
   link_if_idle(*fetch, executor.get_time());
@@ -188,7 +285,8 @@ void BlockCache::remove_fetch(Fetch& fetch) {
 }
 
 void BlockCache::link_if_idle(Fetch& fetch, TimePoint now) {
-  if (!fetch.blocks || !fetch.readahead_memory || fetch.window_count > 0) return;
+  if (!fetch.blocks || !fetch.readahead_memory || fetch.is_for_table || fetch.window_count > 0)
+    return;
   fetch.idle_since = now;
   idle_fetches_.push_back(fetch);
 }

@@ -4,16 +4,22 @@
 
 #include "fs/api/client.h"
 #include "fs/cache/access_history.h"
+#include "fs/cache/file_fetch.h"
 
 namespace mayfly {
 
 /// Reads files that are delegated to this node and have no writer.
 ///
-/// Concurrent reads of a range share one fetch, and sequential reads start fetches ahead. A block
-/// enters the table only when it is read a second time, so that data which is read once costs no
-/// copy and does not displace hot files.
+/// Concurrent reads of a range share one fetch, and sequential reads start fetches ahead. The table
+/// gets prefetched blocks and those of small reads. Those of a large read enter it only at their
+/// second read, so that a stream costs no copy. Blocks that have been read once are replaced first.
 class BlockCache {
  public:
+  struct ReadaheadMemory {
+    Credit credit;
+    bool is_loan = false;  ///< Whether it belongs to the store.
+  };
+
   /// `region` holds the `BlockTable`. `readahead_bytes` bounds the data that is fetched ahead,
   /// apart from what the store lends.
   BlockCache(std::span<std::byte> region, uint64_t readahead_bytes);
@@ -32,12 +38,29 @@ class BlockCache {
   /// Caches a file of at most one block, unless the table is suspended or `contents` are corrupt.
   void insert_small_file(const Attributes& file, const BlockList& contents);
 
- private:
-  struct ReadaheadMemory {
-    Credit credit;
-    bool is_loan = false;  ///< Whether it belongs to the store.
-  };
+  bool can_prefetch() const {
+    return table_.get_capacity() > 0 && !is_table_suspended_ && readahead_pool_.get_capacity() > 0;
+  }
 
+  /// Starts to fetch the missing blocks of `ranges` of a cacheable file into the table, as far as
+  /// there is memory. Returns whether it has started a fetch.
+  bool prefetch_ranges(Client& client, const FileState& file, std::span<const ByteRange> ranges,
+                       RequestScope scope);
+
+  /// Inserts verified data of `file.version`, unless the table is suspended.
+  Task<> insert_prefetched(const Attributes& file, std::span<const FetchedRange> ranges);
+
+  /// Notes that a client has read `range` of a cacheable file from the table. Returns whether that
+  /// has started a readahead.
+  bool record_hit(Client& client, const FileState& file, ByteRange range, RequestScope scope);
+
+  bool continues_run(FileId file, uint64_t offset) const {
+    return history_.continues_run(file, offset);
+  }
+
+  std::optional<ReadaheadMemory> reserve_readahead_memory(const NodeContext& node, uint64_t length);
+
+ private:
   /// A request for whole blocks. It is linked while it is idle: its result is unread, and it lies
   /// in no `ReadaheadWindow`.
   struct Fetch : ListHook {
@@ -45,6 +68,7 @@ class BlockCache {
     uint64_t version = 0;
     std::optional<ReadaheadMemory> readahead_memory;
     std::optional<Result<BlockList>> blocks;
+    bool is_for_table = false;  ///< It ends with the insertion of its blocks.
     uint32_t window_count = 0;
     TimePoint idle_since;
     Condition completed;
@@ -72,7 +96,18 @@ class BlockCache {
   void remove_fetch(Fetch& fetch);
   ReadaheadWindow start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
   void link_if_idle(Fetch& fetch, TimePoint now);
-  std::optional<ReadaheadMemory> reserve_readahead_memory(const NodeContext& node, uint64_t length);
+  bool prefetch_range(const Reader& reader, ByteRange range);
+  bool read_ahead_into_table(const Reader& reader, ByteRange read, uint64_t readahead);
+
+  /// A block that is retained outlasts those that are not, for two turnovers of the table.
+  uint64_t get_priority(bool is_retained) const {
+    return inserted_block_count_ + (is_retained ? 2 * table_.get_capacity() : 0);
+  }
+
+  /// Returns whether all blocks of `range` have been read before, and retains them only then.
+  bool record_block_reads(const Reader& reader, ByteRange range);
+  Task<> insert_ranges(const Attributes& file, std::span<const FetchedRange> ranges,
+                       bool is_retained);
 
   /// These append the blocks from `begin` on, and return the offset that they have reached.
   Task<uint64_t> read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
@@ -83,6 +118,7 @@ class BlockCache {
   BlockTable table_;
   bool is_table_suspended_ = false;
   size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.
+  uint64_t inserted_block_count_ = 0;
   AccessHistory history_;
   CreditPool readahead_pool_;
   /// By file, version and end offset. The fetches of one version do not overlap.

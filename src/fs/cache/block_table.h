@@ -58,16 +58,17 @@ class BlockTable {
     return count;
   }
 
-  /// Replaces the oldest block of the set with the bytes that `fill(std::span<std::byte>)` writes.
-  /// Does nothing if another thread is replacing that block.
+  /// Replaces the set's block of the lowest priority with the bytes that
+  /// `fill(std::span<std::byte>)` writes. Does nothing if another thread is replacing that block.
   template <typename Fill>
-  void insert_block(const BlockKey& key, Fill fill) {
+  void insert_block(const BlockKey& key, uint64_t priority, Fill fill) {
     if (set_count_ == 0 || contains(key)) return;
     const std::span<Slot> set = get_set(key);
     Slot& slot =
-        *std::ranges::min_element(set, {}, [](const Slot& way) { return way.sequence.load(); });
+        *std::ranges::min_element(set, {}, [](const Slot& way) { return way.priority.load(); });
     uint64_t sequence = slot.sequence & ~uint64_t{1};
     if (!slot.sequence.compare_exchange_strong(sequence, sequence + 1)) return;
+    slot.priority.store(priority, std::memory_order_relaxed);
     slot.file.store(key.file.value, std::memory_order_relaxed);
     slot.version.store(key.version, std::memory_order_relaxed);
     slot.index.store(key.index, std::memory_order_relaxed);
@@ -75,24 +76,30 @@ class BlockTable {
     slot.sequence.store(sequence + 2, std::memory_order_release);
   }
 
+  void set_priority(const BlockKey& key, uint64_t priority) {
+    if (Slot* slot = find_slot(key)) slot->priority.store(priority, std::memory_order_relaxed);
+  }
+
   /// Removes all blocks, and returns the memory that held their bytes. No insertion may be running.
   std::span<std::byte> remove_blocks() {
     for (Slot& slot : std::span(slots_, get_capacity())) {
       ++slot.sequence;
       slot.file = 0;
+      slot.priority = 0;
       ++slot.sequence;
     }
     return {data_, get_capacity() * kBlockSize};
   }
 
  private:
-  static constexpr size_t kWayCount = 4;
+  static constexpr size_t kWayCount = 8;
 
   struct Slot {
     std::atomic<uint64_t> sequence;  ///< Odd while the block is being replaced.
     std::atomic<uint64_t> file;
     std::atomic<uint64_t> version;
     std::atomic<uint64_t> index;
+    std::atomic<uint64_t> priority;
 
     bool has_key(const BlockKey& key) const {
       return index == key.index && file == key.file.value && version == key.version;
@@ -106,7 +113,7 @@ class BlockTable {
 
   std::byte* get_data(const Slot& slot) const { return data_ + (&slot - slots_) * kBlockSize; }
 
-  const Slot* find_slot(const BlockKey& key) const {
+  Slot* find_slot(const BlockKey& key) const {
     const std::span<Slot> set = get_set(key);
     const auto slot = std::ranges::find_if(set, [&](const Slot& way) { return way.has_key(key); });
     return slot == set.end() ? nullptr : &*slot;

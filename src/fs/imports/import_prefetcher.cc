@@ -45,8 +45,7 @@ Task<Status> demand_chunk(Client& client, ImportPart part) {
     const EntryName name{part.file, part.name};
     Result<FileRef> found = co_await look_up_name(client, name, LookUpPurpose::kReading, scope);
     if (found.get_code() == ENOENT && may_be_importing(client, name.directory)) {
-      CO_RETURN_IF_ERROR(co_await poll_import(client, part, scope.deadline));
-      found = co_await look_up_name(client, name, LookUpPurpose::kReading, scope);
+      found = co_await demand_name(client, name, scope);
     }
     CO_ASSIGN_OR_RETURN(file, std::move(found));
     if (file->inode.attributes.type != FileType::kRegular) co_return {};
@@ -59,6 +58,29 @@ Task<Status> demand_chunk(Client& client, ImportPart part) {
 }
 
 }  // namespace
+
+Task<Result<FileRef>> demand_name(Client& client, const EntryName& name, RequestScope scope) {
+  const ImportPart part{name.directory, 0, name.name};
+  CO_RETURN_IF_ERROR(co_await poll_import(client, part, scope.deadline));
+  co_return co_await look_up_name(client, name, LookUpPurpose::kReading, scope);
+}
+
+Task<Status> demand_ranges(Client& client, const FileState& file, std::span<const ByteRange> ranges,
+                           RequestScope scope) {
+  const uint64_t chunk_size = client.node.layout.chunk_size;
+  uint64_t index = 0;
+  for (const ByteRange& range : ranges) {
+    for (index = std::max(index, range.begin / chunk_size);
+         index * chunk_size < std::min(range.end, file.inode.attributes.size) &&
+         file.inode.attributes.is_importing;
+         ++index) {
+      const ImportPart part{file.get_id(), index};
+      if (client.arrived_chunks.contains(part.file, index)) continue;
+      CO_RETURN_IF_ERROR(co_await poll_import(client, part, scope.deadline));
+    }
+  }
+  co_return {};
+}
 
 std::optional<std::string> increment_file_name(std::string name) {
   size_t index = name.find_last_of(kDigits, name.rfind('.'));

@@ -4,8 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "fs/io/file_state.h"
+#include "fs/cache/file_cache.h"
 #include "metadata/protocol/import_messages.h"
+#include "replication/requests/shard_client.h"
 
 namespace mayfly {
 
@@ -15,8 +16,16 @@ struct Client;
 /// last number before the extension, or else the last number in the extension.
 std::optional<std::string> increment_file_name(std::string name);
 
+/// Imports the entry `name` ahead of background work, and returns its file.
+Task<Result<FileRef>> demand_name(Client& client, const EntryName& name, RequestScope scope);
+
+/// As above, for the chunks of `ranges` of a regular file.
+Task<Status> demand_ranges(Client& client, const FileState& file, std::span<const ByteRange> ranges,
+                           RequestScope scope);
+
 /// Demands the part of the input that a sequential reader needs next, while that reader computes:
 /// the next chunk of its file, or the first chunk of the file with the next number in its name.
+/// That guess needs only one read. From the third on, `Prefetcher` follows the process's own order.
 ///
 /// The background import cannot know at which of the input's files each process has started. A
 /// wrong prediction changes only the order of the import, but it competes with real demands, so

@@ -7,6 +7,7 @@
 #include "fs/io/chunk_reads.h"
 #include "fs/io/damage.h"
 #include "fs/io/following.h"
+#include "fs/prefetch/prefetcher.h"
 
 namespace mayfly {
 namespace {
@@ -44,6 +45,11 @@ Task<Result<BlockList>> read_uncached(Client& client, FileState& file, FileRange
 
 Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
                                    uint64_t length, RequestScope scope) {
+  const CallingProcess process = co_await CurrentProcess();
+  // A process in another PID namespace has no id.
+  const bool is_application = process.get_session_id != nullptr;
+  if (is_application && client.prefetcher->is_range_pending(file, offset))
+    co_await client.prefetcher->wait_for_range(file, offset);
   const std::optional<TimePoint> survival = find_sole_survival(client);
   if (!client.cache.has_hold(file, Hold::kHeld)) {
     CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope, SizeSource::kProgress));
@@ -53,6 +59,7 @@ Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t off
     CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kProgress, scope));
   }
   CO_RETURN_IF_ERROR(check_damage(file));
+  if (is_application) client.prefetcher->record_read(process.id, file, {offset, offset + length});
   // Must not suspend after the fetch: the next reply may lack a size that a sole survivor measured.
   const uint64_t end = std::min(offset + length, file.get_attributes().size);
   if (offset >= end) co_return ReadResult{};

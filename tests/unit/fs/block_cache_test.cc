@@ -31,9 +31,16 @@ struct BlockCacheTest : testing::Test {
   FileHandle handle = client.open_file(file.id).get();
 };
 
-TEST_F(BlockCacheTest, ThirdReadOfARangeSendsNoRequest) {
-  for (const size_t expected_count : {1, 1, 0}) {
+TEST_F(BlockCacheTest, SecondReadOfASmallRangeSendsNoRequest) {
+  for (const size_t expected_count : {1, 0}) {
     expect_contents(100'000, 48'000);
+    EXPECT_EQ(count_fetches(), expected_count);
+  }
+}
+
+TEST_F(BlockCacheTest, ThirdReadOfALargeRangeSendsNoRequest) {
+  for (const size_t expected_count : {1, 1, 0}) {
+    expect_contents(100'000, 148'000);
     EXPECT_EQ(count_fetches(), expected_count);
   }
 }

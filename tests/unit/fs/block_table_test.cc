@@ -11,7 +11,7 @@ namespace {
 constexpr FileId kFile{7};
 
 void insert_filled_block(BlockTable& table, uint64_t version, uint64_t index) {
-  table.insert_block({kFile, version, index}, [&](std::span<std::byte> bytes) {
+  table.insert_block({kFile, version, index}, index, [&](std::span<std::byte> bytes) {
     std::ranges::fill(bytes, static_cast<std::byte>(index));
   });
 }
@@ -34,7 +34,7 @@ TEST(BlockTableTest, EmptyRegionCachesNothing) {
 }
 
 TEST(BlockTableTest, ConcurrentReplacementNeverYieldsATornBlock) {
-  std::vector<std::byte> region(5 * kBlockSize);
+  std::vector<std::byte> region(9 * kBlockSize);
   BlockTable table(region);
   std::atomic<size_t> hit_count = 0;
   const auto insert_and_read = [&] {

@@ -33,7 +33,7 @@ struct LockedReadTest : testing::Test {
   SimulatedNode& node = cluster.get_node(kClient);
   OpenKernelFiles kernel_files;
   const Context context{node.get_file_system(), node.get_stack().get_file_cache(),
-                        node.get_membership(), kernel_files};
+                        node.get_stack().get_prefetcher(), node.get_membership(), kernel_files};
   std::array<std::byte, 3> buffer = {};
 };
 

@@ -9,7 +9,7 @@
 
 #include "base/ids.h"
 
-namespace mayfly::ipc {
+namespace mayfly {
 
 /// A ring that any thread of the client appends to. Zeroed memory is an empty log.
 class AccessLog {
@@ -32,8 +32,10 @@ class AccessLog {
 
   // The daemon's side.
 
-  /// Returns true once for each batch that the client has completed.
-  bool take_ready_flag() { return is_batch_ready_ != 0 && is_batch_ready_.exchange(0) != 0; }
+  bool is_batch_ready() const { return is_batch_ready_ != 0; }
+
+  /// Clears `is_batch_ready`. `read_entries` must follow.
+  void take_batch() { is_batch_ready_ = 0; }
 
   /// Calls `on_read(file, offset, length)` for the entries from `index` on that have not been
   /// overwritten, and returns the next index.
@@ -65,4 +67,4 @@ class AccessLog {
   std::atomic<uint8_t> is_batch_ready_;  ///< Apart from the indexes, because the daemon polls it.
 };
 
-}  // namespace mayfly::ipc
+}  // namespace mayfly
