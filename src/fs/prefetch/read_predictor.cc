@@ -19,7 +19,7 @@ constexpr uint64_t kWindowBytesPerSuccessor = 512;
 constexpr int kListingCost = 8;
 /// For a file that was prefetched too early: its writer must recall what the prefetch has got.
 constexpr int kEarlyPrefetchCost = 16;
-constexpr int kCreditPerInitialStep = 16;
+constexpr int kCreditPerInitialStep = 24;
 constexpr size_t kCreditPerSmallFile = 4;
 
 constexpr uint64_t kMaxSmallFileSize = 4 * kBlockSize;
@@ -153,6 +153,7 @@ bool ReadPredictor::follow_sequence(Reader& reader, std::span<const uint64_t> ke
     return false;
   }
   reader.sequences.splice(reader.sequences.begin(), reader.sequences, sequence);
+  reader.sequence_length = sequence->get_length();
   // Only a decrease takes effect at once, since a batch that is too large empties the window.
   reader.reads_per_step = std::min(std::exchange(reader.read_count, 0), reader.reads_per_step + 1);
   extend_first_sequence(reader, output);
@@ -214,17 +215,19 @@ bool ReadPredictor::find_indexed_sequence(Reader& reader, const VisitList& visit
 void ReadPredictor::add_sequence(Reader& reader, ReadOrder order, VisitList visits, Output& output,
                                  std::optional<size_t> unordered_count) {
   if (reader.sequences.size() == kSequenceCount) reader.sequences.pop_back();
-  const size_t window = 2 + reader.credit.get_amount() / kCreditPerInitialStep;
-  reader.sequences.emplace_front(std::move(order), std::move(visits),
-                                 unordered_count.value_or(window), unordered_count.has_value(),
-                                 counts_);
+  ReadSequence::Options options{.window = 2U + reader.credit.get_amount() / kCreditPerInitialStep};
+  const uint64_t length = std::exchange(reader.sequence_length, 0);
+  // Scans, and the batches that a process takes from them, tend to have equal lengths.
+  if (length > 0 && std::exchange(reader.previous_sequence_length, length) == length)
+    options = {.window = std::min(length, ReadSequence::kMaxWindow), .expected_length = length};
+  if (unordered_count) options = {.window = *unordered_count, .is_unordered = true};
+  reader.sequences.emplace_front(std::move(order), std::move(visits), options, counts_);
   extend_first_sequence(reader, output);
 }
 
 void ReadPredictor::extend_first_sequence(Reader& reader, Output& output) {
-  reader.sequences.front().extend_window(
-      get_window_share(reader), missing_, reader.credit,
-      [&](Prediction prediction) { output.predictions.push_back(std::move(prediction)); });
+  std::ranges::move(reader.sequences.front().extend_window(get_window_share(reader), missing_, reader.credit, merger_),
+  std::back_inserter(output.predictions));
 }
 
 }  // namespace mayfly

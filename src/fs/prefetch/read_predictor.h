@@ -54,6 +54,9 @@ class ReadPredictor {
     std::list<ReadSequence> sequences;               ///< The one that was last right comes first.
     PredictionCredit credit;
     size_t small_file_count = 0;  ///< Of the last unpredicted visits, if they share a directory.
+    /// Of the sequence that was last right, and of the one before.
+    uint64_t sequence_length = 0;
+    uint64_t previous_sequence_length = 0;
     size_t reads_per_step = 1;
     size_t read_count = 0;  ///< Since the last right prediction.
     TimePoint read_time;
@@ -78,6 +81,7 @@ class ReadPredictor {
   PredictionCounts counts_;
   SuccessorTable successors_;
   MissingReads missing_;
+  RangeMerger merger_{2 * window_bytes_};
   /// Newest first. One whose listing is in flight is empty and incomplete.
   std::list<std::shared_ptr<const DirectoryIndex>> indexes_;
   absl::btree_map<int, std::unique_ptr<Reader>> readers_;

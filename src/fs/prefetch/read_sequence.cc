@@ -8,17 +8,20 @@ namespace {
 /// The last one is usually still being read.
 constexpr size_t kExampleCount = 5;
 constexpr size_t kMaxOrderedSkipCount = 3;
+/// The last window of a sequence is wasted, so it is at most this part of its length.
+constexpr uint64_t kReadsPerWindowStep = 4;
 constexpr int kHitReward = 2;
 
 }  // namespace
 
-ReadSequence::ReadSequence(ReadOrder order, VisitList visits, size_t window, bool is_unordered,
+ReadSequence::ReadSequence(ReadOrder order, VisitList visits, Options options,
                            PredictionCounts& counts)
     : order_(std::move(order)),
       visits_(std::move(visits)),
-      is_unordered_(is_unordered),
+      is_unordered_(options.is_unordered),
+ expected_length_(options.expected_length),
       counts_(counts),
-      window_(window) {}
+      window_(options.window) {}
 
 ReadSequence::~ReadSequence() { remove_steps(steps_.size()); }
 
@@ -38,40 +41,45 @@ bool ReadSequence::record_read(uint64_t key, const std::shared_ptr<const FileVis
   if (is_unordered_) return true;
   passed_count_ = std::max(passed_count_, index + 1);
   remove_steps(passed_count_ - std::min(passed_count_, kReorderingDistance));
-  if (is_in_order) window_ = std::min(window_ + 1, kMaxWindow);
+  if (expected_length_ && get_length() > *expected_length_) expected_length_.reset();
+  if (is_in_order && read_count_ % kReadsPerWindowStep == 0) window_ = std::min(window_ + 1, kMaxWindow);
   if (visit) visits_.push_back(visit);
   if (visits_.size() > kExampleCount) visits_.erase(visits_.begin());
   return true;
 }
 
-void ReadSequence::extend_window(uint64_t max_bytes, const MissingReads& missing,
-                                 PredictionCredit& credit,
-                                 absl::FunctionRef<void(Prediction)> on_prediction) {
+std::vector<Prediction> ReadSequence::extend_window(uint64_t max_bytes, const MissingReads& missing, PredictionCredit& credit, RangeMerger& merger) {
   const auto has_space = [&](size_t step_count) {
     // A process must not stall at a file that is larger than its share.
     const uint64_t fitting_count = max_bytes / std::max(step_bytes_, kBlockSize);
     limited_window_ = std::clamp<size_t>(fitting_count, 1, window_);
+    // One step beyond the expected end shows whether the process reads on.
+    if (removed_count_ + steps_.size() > expected_length_.value_or(UINT64_MAX)) return false;
     return order_ && steps_.size() - passed_count_ + step_count <= limited_window_;
   };
-  if (!has_space(get_batch_size()) || has_reached_end(missing)) return;
+  if (!has_space(get_batch_size()) || has_reached_end(missing)) return {};
+  std::vector<Prediction> batch;
   const RangePattern pattern = find_range_pattern(visits_, max_bytes);
   if (!visits_.empty()) step_bytes_ = pattern.expected_bytes;
   while (has_space(1)) {
     std::optional<Prediction> prediction = order_();
     if (!prediction) {
       order_ = nullptr;
-      return;
+      break;
     }
     if (visits_.empty()) {
       step_bytes_ = count_range_bytes(prediction->ranges);
     } else {
       prediction->ranges = pattern.ranges;
     }
-    const bool is_fetched =
+    const bool is_expected = removed_count_ + steps_.size() < expected_length_.value_or(UINT64_MAX);
+    const bool is_fetched = is_expected &&
         !missing.contains(prediction->key) && (credit.try_spend(1) || is_unordered_);
     steps_.push_back({prediction->key, is_fetched});
-    if (is_fetched) on_prediction(*std::move(prediction));
+    if (is_fetched) batch.push_back(*std::move(prediction));
   }
+  if (!visits_.empty()) merger.merge_ranges(membership_, batch);
+  return batch;
 }
 
 void ReadSequence::remove_steps(size_t count) {
@@ -80,6 +88,7 @@ void ReadSequence::remove_steps(size_t count) {
     counts_.waste_count += step.is_fetched && !step.is_read ? 1 : 0;
   }
   steps_.erase(steps_.begin(), steps_.begin() + static_cast<ptrdiff_t>(count));
+  removed_count_ += count;
   passed_count_ -= std::min(passed_count_, count);
 }
 

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include <absl/functional/function_ref.h>
-
-#include "fs/prefetch/read_orders.h"
+#include "fs/prefetch/range_merger.h"
 
 namespace mayfly {
 
@@ -60,11 +58,16 @@ class ReadSequence {
  public:
   static constexpr size_t kMaxWindow = 64;
 
-  /// `visits` are the examples of the ranges, and are empty for a stride within one file. With
-  /// `is_unordered`, the first `window` predictions are the only ones, and may be read in any
-  /// order.
-  ReadSequence(ReadOrder order, VisitList visits, size_t window, bool is_unordered,
-               PredictionCounts& counts);
+  struct Options {
+    size_t window = 0;
+    /// The first `window` predictions are the only ones, and may be read in any order.
+    bool is_unordered = false;
+    /// No later prediction is made unless the process reads on.
+    std::optional<uint64_t> expected_length;
+  };
+
+  /// `visits` are the examples of the ranges, and are empty for a stride within one file.
+  ReadSequence(ReadOrder order, VisitList visits, Options options, PredictionCounts& counts);
   ~ReadSequence();
   ReadSequence(const ReadSequence&) = delete;
   ReadSequence& operator=(const ReadSequence&) = delete;
@@ -82,12 +85,16 @@ class ReadSequence {
   /// Returns whether the process skips so many predictions that it must have another order.
   bool is_wrong() const { return skipped_count_ > read_count_ / 2 + kReorderingDistance; }
 
-  /// Fills the window, once a quarter of it has been read, with up to `max_bytes`.
-  void extend_window(uint64_t max_bytes, const MissingReads& missing, PredictionCredit& credit,
-                     absl::FunctionRef<void(Prediction)> on_prediction);
+  /// Fills the window, once a quarter of it has been read, with up to `max_bytes`. Returns the
+  /// predictions that are to be fetched.
+  std::vector<Prediction> extend_window(uint64_t max_bytes, const MissingReads& missing,
+                                        PredictionCredit& credit, RangeMerger& merger);
 
   /// Returns the number of predictions after which `extend_window` has work.
   size_t get_batch_size() const { return std::max<size_t>(limited_window_ / 4, 1); }
+
+  /// Returns the number of predictions up to the furthest one that has been read.
+  uint64_t get_length() const { return removed_count_ + passed_count_; }
 
  private:
   /// A prediction counts as skipped once this many later ones have been read or skipped.
@@ -104,9 +111,12 @@ class ReadSequence {
 
   ReadOrder order_;  ///< Is null after its end.
   VisitList visits_;
+  RangeMerger::Member membership_;
   const bool is_unordered_;
+  std::optional<uint64_t> expected_length_;
   PredictionCounts& counts_;
   std::vector<Step> steps_;
+  uint64_t removed_count_ = 0;
   size_t passed_count_ = 0;  ///< The steps up to the furthest one that has been read.
   size_t window_;
   size_t limited_window_ = 0;  ///< What fitted into the last `max_bytes`.

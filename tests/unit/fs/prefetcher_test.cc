@@ -123,7 +123,7 @@ TEST(PrefetcherTest, LoggedHitsAdvanceTheWindowWithFewDoorbells) {
   size_t doorbell_count = 0;
   for (size_t index = 3; index < 200; ++index) doorbell_count += cluster.log_hits(log, index);
   EXPECT_GT(cluster.get_counters().prefetch_hits, 170);
-  EXPECT_LT(doorbell_count, 40);
+  EXPECT_LT(doorbell_count, 200 / 3);
 
   const auto count_doorbells_of_pass = [&] {
     size_t count = 0;

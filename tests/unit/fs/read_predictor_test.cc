@@ -52,10 +52,12 @@ struct PredictorModel {
                              ? std::ranges::find(names, prediction.name.name) - names.begin()
                              : prediction.file.value - get_id(0).value;
     if (index == names.size()) return predictor.record_missing(prediction.key);
+    const size_t block_count = blocks.size();
     for (const ByteRange range : prediction.ranges) {
       for (uint64_t offset = range.begin; offset < std::min(range.end, size); offset += kBlockSize)
         blocks.emplace(index, offset / kBlockSize);
     }
+    fetch_count += blocks.size() > block_count ? 1 : 0;
   }
 
   std::vector<std::string> names;
@@ -64,6 +66,7 @@ struct PredictorModel {
   std::set<std::pair<size_t, uint64_t>> blocks;  ///< Predicted, and not yet read.
   size_t miss_count = 0;
   size_t prediction_count = 0;
+  size_t fetch_count = 0;  ///< Of the predictions that had a new block.
   size_t listing_count = 0;
 };
 
@@ -147,6 +150,21 @@ TEST(ReadPredictorTest, FollowsProcessesThatTakeTheirFilesFromOneQueue) {
   EXPECT_LE(model.miss_count, 2 * 25);
 }
 
+TEST(ReadPredictorTest, MergesTheRangesOfProcessesOnlyWhileTheyReadTheSameFiles) {
+  for (const size_t distance : {0, 1000}) {
+    PredictorModel model(make_names(2000, make_plain_name), 64 * kMiB);
+    for (size_t step = 0; step < 1000; ++step) {
+      for (int rank = 0; rank < 16; ++rank) {
+        const uint64_t offset = 3 * kBlockSize * rank;
+        model.read_range(step + distance * (rank % 2), {offset, offset + 3 * kBlockSize}, rank);
+      }
+    }
+    EXPECT_LE(model.miss_count, 3 * 16);
+    EXPECT_LE(model.fetch_count, (distance == 0 ? 1 : 2) * 1200);
+    EXPECT_LE(model.blocks.size(), 3 * 16 * ReadSequence::kMaxWindow) << distance;
+  }
+}
+
 TEST(ReadPredictorTest, FollowsAStrideWithinOneFile) {
   PredictorModel model({"stack.h5"});
   model.size *= 300;
@@ -191,6 +209,20 @@ TEST(ReadPredictorTest, RunsThatEndWhenTheyAreRecognizedExhaustTheCredit) {
   model.miss_count = 0;
   model.read_slabs(make_indexes(2000, 10));
   EXPECT_LE(model.miss_count, 2 * 10);
+}
+
+TEST(ReadPredictorTest, LearnsTheLengthOfEqualRunsAndFollowsALongerOne) {
+  PredictorModel model(make_names(6000, make_plain_name));
+  const auto read_run = [&](size_t first, size_t length) {
+    for (size_t index = first; index < first + length; ++index) model.read_slabs({index});
+  };
+  for (const size_t first : {0, 900}) read_run(first, 40);
+  EXPECT_LE(model.prediction_count, 2 * (37 + 16));
+  model.prediction_count = model.miss_count = 0;
+  for (const size_t first : {300, 2000, 1500}) read_run(first, 40);
+  EXPECT_EQ(model.prediction_count, 3 * 37);
+  read_run(3000, 500);
+  EXPECT_EQ(model.miss_count, 2 * (4 * 3 + 1));
 }
 
 TEST(ReadPredictorTest, AdoptsANewStrideThatTheOldOneDivides) {
