@@ -62,10 +62,10 @@ void BlockCache::insert_small_file(const Attributes& file, const BlockList& cont
 }
 
 bool BlockCache::prefetch_ranges(Client& client, const FileState& file,
-                                 std::span<const ByteRange> ranges, RequestScope scope) {
+                                 std::span<const ByteRange> ranges, bool is_streamed, RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
   bool has_started = false;
-  for (const ByteRange& range : ranges) has_started |= prefetch_range(reader, range);
+  for (const ByteRange& range : ranges) has_started |= prefetch_range(reader, range, is_streamed);
   return has_started;
 }
 
@@ -81,7 +81,7 @@ bool BlockCache::record_hit(Client& client, const FileState& file, ByteRange ran
   return range.get_length() < kLargeRead && read_ahead_into_table(reader, range, readahead);
 }
 
-bool BlockCache::prefetch_range(const Reader& reader, ByteRange range) {
+bool BlockCache::prefetch_range(const Reader& reader, ByteRange range, bool is_streamed) {
   const uint64_t limit = reader.round_up(range.end);
   bool has_started = false;
   for (uint64_t offset = round_down(range.begin); offset < limit && can_prefetch();) {
@@ -99,7 +99,8 @@ bool BlockCache::prefetch_range(const Reader& reader, ByteRange range) {
       auto memory = reserve_readahead_memory(reader.client.node, end - offset);
       if (!memory) break;
       fetch = start_fetch(reader, offset, end, std::move(memory));
-      fetch->is_for_table = has_started = true;
+      fetch->is_for_table = !is_streamed;
+      has_started = true;
     }
     offset = fetch->range.end;
   }
@@ -113,7 +114,7 @@ bool BlockCache::read_ahead_into_table(const Reader& reader, ByteRange read, uin
   const uint64_t piece_length = std::bit_floor(std::max(readahead / 2, kBlockSize));
   if (readahead == 0 || read.begin / piece_length == read.end / piece_length) return false;
   const uint64_t end = divide_rounding_up(read.end + readahead, piece_length) * piece_length;
-  return prefetch_range(reader, {reader.round_up(read.end), end});
+  return prefetch_range(reader, {reader.round_up(read.end), end}, /*is_streamed=*/false);
 }
 
 bool BlockCache::record_block_reads(const Reader& reader, ByteRange range) {

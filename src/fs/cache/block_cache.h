@@ -42,10 +42,10 @@ class BlockCache {
     return table_.get_capacity() > 0 && !is_table_suspended_ && readahead_pool_.get_capacity() > 0;
   }
 
-  /// Starts to fetch the missing blocks of `ranges` of a cacheable file into the table, as far as
-  /// there is memory. Returns whether it has started a fetch.
+  /// Starts to fetch the missing blocks of `ranges` of a cacheable file, as far as there is memory:
+  /// into the table, or with `is_streamed` as a readahead. Returns whether it has started a fetch.
   bool prefetch_ranges(Client& client, const FileState& file, std::span<const ByteRange> ranges,
-                       RequestScope scope);
+                       bool is_streamed, RequestScope scope);
 
   /// Inserts verified data of `file.version`, unless the table is suspended.
   Task<> insert_prefetched(const Attributes& file, std::span<const FetchedRange> ranges);
@@ -96,7 +96,7 @@ class BlockCache {
   void remove_fetch(Fetch& fetch);
   ReadaheadWindow start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
   void link_if_idle(Fetch& fetch, TimePoint now);
-  bool prefetch_range(const Reader& reader, ByteRange range);
+  bool prefetch_range(const Reader& reader, ByteRange range, bool is_streamed);
   bool read_ahead_into_table(const Reader& reader, ByteRange read, uint64_t readahead);
 
   /// A block that is retained outlasts those that are not, for two turnovers of the table.

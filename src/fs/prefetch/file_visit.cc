@@ -40,6 +40,15 @@ void add_block_range(RangeList& ranges, ByteRange range) {
   ranges.insert(ranges.erase(first, last), range);
 }
 
+void truncate_ranges(RangeList& ranges, uint64_t max_bytes) {
+  max_bytes -= max_bytes % kBlockSize;
+  for (ByteRange& range : ranges) {
+    range.end = range.begin + std::min(range.get_length(), max_bytes);
+    max_bytes -= range.get_length();
+  }
+  while (!ranges.empty() && ranges.back().get_length() == 0) ranges.pop_back();
+}
+
 uint64_t count_range_bytes(std::span<const ByteRange> ranges) {
   uint64_t byte_count = 0;
   for (const ByteRange& range : ranges) byte_count += range.get_length();
@@ -62,7 +71,7 @@ bool FileVisit::add_read(ByteRange range) {
   return true;
 }
 
-RangePattern find_range_pattern(const VisitList& visits, uint64_t max_bytes) {
+RangePattern find_range_pattern(const VisitList& visits) {
   RangeList common;
   uint64_t whole_file_count = 0;
   uint64_t whole_file_bytes = 0;
@@ -87,13 +96,7 @@ RangePattern find_range_pattern(const VisitList& visits, uint64_t max_bytes) {
     add_block_range(common, {0, 2 * max_size});
     expected_bytes = std::max(expected_bytes, whole_file_bytes / whole_file_count);
   }
-  RangePattern pattern{.expected_bytes = std::min(expected_bytes, max_bytes)};
-  for (const ByteRange& range : common) {
-    const uint64_t length = std::min(range.get_length(), max_bytes - max_bytes % kBlockSize);
-    if (length > 0) pattern.ranges.push_back({range.begin, range.begin + length});
-    max_bytes -= length;
-  }
-  return pattern;
+  return {std::move(common), expected_bytes};
 }
 
 }  // namespace mayfly

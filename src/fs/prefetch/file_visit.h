@@ -21,6 +21,9 @@ uint64_t make_read_key(FileId file, uint64_t offset);
 /// Adds the blocks of `range` to the ascending and disjoint `ranges`.
 void add_block_range(RangeList& ranges, ByteRange range);
 
+/// Keeps the first blocks of `ranges`, up to `max_bytes`.
+void truncate_ranges(RangeList& ranges, uint64_t max_bytes);
+
 uint64_t count_range_bytes(std::span<const ByteRange> ranges);
 
 /// What one process has read of one file, without reading many others in between.
@@ -50,8 +53,8 @@ struct RangePattern {
   uint64_t expected_bytes = 0;  ///< Less than `ranges` if those allow for a larger file.
 };
 
-/// Returns the blocks that at least two of `visits` have read, up to `max_bytes`. If they have read
+/// Returns the blocks that at least two of `visits` have read. If they have read
 /// whole files, it allows for twice the largest size.
-RangePattern find_range_pattern(const VisitList& visits, uint64_t max_bytes);
+RangePattern find_range_pattern(const VisitList& visits);
 
 }  // namespace mayfly

@@ -20,6 +20,10 @@ constexpr uint64_t kMaxLookupRangeBytes = 256 * kKiB;
 /// Bounds the lookups that wait for a failed node, to one for so many bytes of the block table.
 constexpr uint64_t kTableBytesPerTask = 2 * kBlockSize;
 
+WindowBytes compute_window_bytes(const MemoryBudget& budget) {
+  return {budget.block_cache_bytes / kWindowDivisor, budget.readahead_bytes};
+}
+
 std::array<uint64_t, 2> make_file_keys(const FileState& file) {
   return {make_read_key(file.get_id()), file.name ? make_read_key(*file.name) : 0};
 }
@@ -34,7 +38,7 @@ bool contains_offset(const RangeList& ranges, uint64_t offset) {
 Prefetcher::Prefetcher(Client& client)
     : client_(client),
       is_enabled_(client.blocks.can_prefetch()),
-      predictor_(is_enabled_ ? client.node.budget.block_cache_bytes / kWindowDivisor : 0) {}
+      predictor_(is_enabled_ ? compute_window_bytes(client.node.budget) : WindowBytes()) {}
 
 void Prefetcher::add_log(int process_id, AccessLog& log) {
   logs_[process_id] = {&log};
@@ -125,7 +129,7 @@ bool Prefetcher::start_prefetch(Prediction prediction) {
   const FileRef file = find_predicted_file(prediction);
   if (file && BlockCache::is_cacheable(client_, *file) &&
       !pending_lookups_.contains(prediction.key)) {
-    return client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, make_scope());
+    return client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed, make_scope());
   }
   if (task_count_ > client_.node.budget.block_cache_bytes / kTableBytesPerTask) return false;
   ++task_count_;
@@ -171,7 +175,7 @@ Task<> Prefetcher::look_up_prediction(Prediction prediction) {
     if (file->inode.attributes.is_importing)
       std::ignore = co_await demand_ranges(client_, *file, prediction.ranges, scope);
     if (BlockCache::is_cacheable(client_, *file))
-      client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, scope);
+      client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed, scope);
   }
   --task_count_;
 }

@@ -1,21 +1,17 @@
 #include "fs/prefetch/range_merger.h"
 
-#include "base/units.h"
-
 namespace mayfly {
 namespace {
 
 constexpr size_t kFirstPredictionCount = 2048;
-/// Larger ranges fill their requests anyway.
-constexpr uint64_t kMaxMergedBytes = 512 * kKiB;
 
 }  // namespace
 
 void RangeMerger::merge_ranges(Member& member, std::span<Prediction> batch) {
   if (batch.empty()) return;
   member.unlink();
+  if (batch.front().is_streamed) return;
   const uint64_t step_bytes = count_range_bytes(batch.front().ranges);
-  if (step_bytes > kMaxMergedBytes) return;
   members_.push_back(member);
   first_predictions_.resize(kFirstPredictionCount);
   if (member.group_id_ == 0) member.group_id_ = ++last_group_id_;

@@ -131,11 +131,10 @@ ReadOrder find_recorded_order(const VisitList& visits, const SuccessorTable& suc
   };
 }
 
-ReadOrder find_strided_order(const FileVisit& visit, uint64_t max_bytes) {
+ReadOrder find_strided_order(const FileVisit& visit) {
   if (visit.stride == 0 || visit.stride != visit.previous_stride) return nullptr;
   return [file = visit.file, size = visit.size, offset = visit.run.begin, stride = visit.stride,
-          length = std::min(visit.previous_run_length,
-                            max_bytes)]() mutable -> std::optional<Prediction> {
+          length = visit.previous_run_length]() mutable -> std::optional<Prediction> {
     offset += stride;  // Before the file's start it wraps around.
     if (offset >= size) return std::nullopt;
     Prediction prediction{make_read_key(file, offset), file};

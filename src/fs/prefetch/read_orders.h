@@ -4,9 +4,14 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "base/units.h"
 #include "fs/prefetch/file_visit.h"
 
 namespace mayfly {
+
+/// Larger predictions are *streamed*: they wait in their receive buffers. Their reader is usually at
+/// the fetch in flight, so a copy into the block table would only add to that for its request.
+inline constexpr uint64_t kMaxTableStepBytes = 512 * kKiB;
 
 /// A read that is expected. It names its file either by id or by `name`.
 struct Prediction {
@@ -14,6 +19,7 @@ struct Prediction {
   FileId file;
   EntryName name;
   RangeList ranges;  ///< Ascending whole blocks, which may exceed the file.
+  bool is_streamed = false;  ///< See `kMaxTableStepBytes`.
 };
 
 /// Each call returns the next read, or nothing at the end. Only strides set `ranges`.
@@ -58,8 +64,8 @@ ReadOrder find_indexed_order(const VisitList& visits, std::shared_ptr<const Dire
 /// Three files have followed each other before. `successors` must outlive the result.
 ReadOrder find_recorded_order(const VisitList& visits, const SuccessorTable& successors);
 
-/// Three runs within one file have equal distances. A prediction has at most `max_bytes`.
-ReadOrder find_strided_order(const FileVisit& visit, uint64_t max_bytes);
+/// Three runs within one file have equal distances.
+ReadOrder find_strided_order(const FileVisit& visit);
 
 /// Returns all names of `index`.
 ReadOrder make_directory_order(std::shared_ptr<const DirectoryIndex> index);

@@ -45,11 +45,11 @@ VisitList select_examples(const VisitList& visits) {
 
 }  // namespace
 
-ReadPredictor::ReadPredictor(uint64_t window_bytes)
-    : window_bytes_(window_bytes),
-      max_reader_count_(std::clamp<uint64_t>(window_bytes / kWindowBytesPerReader, 4, 1024)),
-      max_index_size_(std::clamp<uint64_t>(window_bytes / kWindowBytesPerName, 64, 1 << 16)),
-      successors_(std::clamp<uint64_t>(window_bytes / kWindowBytesPerSuccessor, 256, 1 << 20)) {}
+ReadPredictor::ReadPredictor(WindowBytes limits)
+    : limits_(limits),
+      max_reader_count_(std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerReader, 4, 1024)),
+      max_index_size_(std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerName, 64, 1 << 16)),
+      successors_(std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerSuccessor, 256, 1 << 20)) {}
 
 ReadPredictor::Output ReadPredictor::record_read(const ObservedRead& read) {
   if (read.time >= period_end_) {
@@ -105,9 +105,10 @@ ReadPredictor::Reader& ReadPredictor::get_reader(int process_id) {
   return *(readers_[process_id] = std::make_unique<Reader>());
 }
 
-uint64_t ReadPredictor::get_window_share(Reader& reader) {
+WindowBytes ReadPredictor::get_window_share(Reader& reader) {
   if (std::exchange(reader.active_period, period_) != period_) ++active_count_;
-  return window_bytes_ / std::max(active_count_, previous_active_count_);
+  const size_t count = std::max(active_count_, previous_active_count_);
+  return {limits_.table_bytes / count, limits_.streamed_bytes / count};
 }
 
 void ReadPredictor::start_visit(Reader& reader, const std::shared_ptr<FileVisit>& visit,
@@ -137,7 +138,7 @@ void ReadPredictor::start_run(Reader& reader, const FileVisit& visit, Output& ou
   const std::array keys = {make_read_key(visit.file, visit.run.begin)};
   if (follow_sequence(reader, keys, nullptr, output) || visit.previous_stride == 0) return;
   reader.credit.record_unpredicted_read();
-  if (ReadOrder order = find_strided_order(visit, window_bytes_ / kSequenceCount))
+  if (ReadOrder order = find_strided_order(visit))
     add_sequence(reader, std::move(order), {}, output);
 }
 

@@ -28,9 +28,9 @@ class ReadPredictor {
     std::optional<FileId> listed_directory;
   };
 
-  /// The unread predictions of all processes have about `window_bytes`. The predictor itself needs
-  /// up to a sixth of that.
-  explicit ReadPredictor(uint64_t window_bytes);
+  /// The unread predictions of all processes have about `limits`. The predictor itself needs up to
+  /// a sixth of `limits.table_bytes`.
+  explicit ReadPredictor(WindowBytes limits);
 
   Output record_read(const ObservedRead& read);
 
@@ -64,7 +64,7 @@ class ReadPredictor {
   };
 
   Reader& get_reader(int process_id);
-  uint64_t get_window_share(Reader& reader);
+  WindowBytes get_window_share(Reader& reader);
   void start_visit(Reader& reader, const std::shared_ptr<FileVisit>& visit, Output& output);
   void start_run(Reader& reader, const FileVisit& visit, Output& output);
   bool follow_sequence(Reader& reader, std::span<const uint64_t> keys,
@@ -75,13 +75,13 @@ class ReadPredictor {
                     std::optional<size_t> unordered_count = std::nullopt);
   void extend_first_sequence(Reader& reader, Output& output);
 
-  const uint64_t window_bytes_;
+  const WindowBytes limits_;
   const size_t max_reader_count_;
   const uint32_t max_index_size_;
   PredictionCounts counts_;
   SuccessorTable successors_;
   MissingReads missing_;
-  RangeMerger merger_{2 * window_bytes_};
+  RangeMerger merger_{2 * limits_.table_bytes};
   /// Newest first. One whose listing is in flight is empty and incomplete.
   std::list<std::shared_ptr<const DirectoryIndex>> indexes_;
   absl::btree_map<int, std::unique_ptr<Reader>> readers_;

@@ -48,10 +48,11 @@ bool ReadSequence::record_read(uint64_t key, const std::shared_ptr<const FileVis
   return true;
 }
 
-std::vector<Prediction> ReadSequence::extend_window(uint64_t max_bytes, const MissingReads& missing, PredictionCredit& credit, RangeMerger& merger) {
+std::vector<Prediction> ReadSequence::extend_window(WindowBytes limits, const MissingReads& missing, PredictionCredit& credit, RangeMerger& merger) {
+  const auto get_max_bytes = [&] { return is_streamed() ? limits.streamed_bytes : limits.table_bytes; };
   const auto has_space = [&](size_t step_count) {
     // A process must not stall at a file that is larger than its share.
-    const uint64_t fitting_count = max_bytes / std::max(step_bytes_, kBlockSize);
+    const uint64_t fitting_count = get_max_bytes() / std::max(step_bytes_, kBlockSize);
     limited_window_ = std::clamp<size_t>(fitting_count, 1, window_);
     // One step beyond the expected end shows whether the process reads on.
     if (removed_count_ + steps_.size() > expected_length_.value_or(UINT64_MAX)) return false;
@@ -59,7 +60,7 @@ std::vector<Prediction> ReadSequence::extend_window(uint64_t max_bytes, const Mi
   };
   if (!has_space(get_batch_size()) || has_reached_end(missing)) return {};
   std::vector<Prediction> batch;
-  const RangePattern pattern = find_range_pattern(visits_, max_bytes);
+  const RangePattern pattern = find_range_pattern(visits_);
   if (!visits_.empty()) step_bytes_ = pattern.expected_bytes;
   while (has_space(1)) {
     std::optional<Prediction> prediction = order_();
@@ -72,6 +73,8 @@ std::vector<Prediction> ReadSequence::extend_window(uint64_t max_bytes, const Mi
     } else {
       prediction->ranges = pattern.ranges;
     }
+    truncate_ranges(prediction->ranges, get_max_bytes());
+    prediction->is_streamed = is_streamed();
     const bool is_expected = removed_count_ + steps_.size() < expected_length_.value_or(UINT64_MAX);
     const bool is_fetched = is_expected &&
         !missing.contains(prediction->key) && (credit.try_spend(1) || is_unordered_);

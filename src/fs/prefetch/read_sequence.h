@@ -48,6 +48,12 @@ class MissingReads {
   std::array<uint64_t, 1024> keys_ = {};
 };
 
+/// Limits for the unread predictions.
+struct WindowBytes {
+  uint64_t table_bytes = 0;
+  uint64_t streamed_bytes = 0;
+};
+
 struct PredictionCounts {
   uint64_t hit_count = 0;    ///< Of the predictions that were fetched, those that were read.
   uint64_t waste_count = 0;  ///< Those that their process has passed or abandoned.
@@ -85,9 +91,9 @@ class ReadSequence {
   /// Returns whether the process skips so many predictions that it must have another order.
   bool is_wrong() const { return skipped_count_ > read_count_ / 2 + kReorderingDistance; }
 
-  /// Fills the window, once a quarter of it has been read, with up to `max_bytes`. Returns the
+  /// Fills the window, once a quarter of it has been read, within `limits`. Returns the
   /// predictions that are to be fetched.
-  std::vector<Prediction> extend_window(uint64_t max_bytes, const MissingReads& missing,
+  std::vector<Prediction> extend_window(WindowBytes limits, const MissingReads& missing,
                                         PredictionCredit& credit, RangeMerger& merger);
 
   /// Returns the number of predictions after which `extend_window` has work.
@@ -106,6 +112,7 @@ class ReadSequence {
     bool is_read = false;
   };
 
+  bool is_streamed() const { return step_bytes_ > kMaxTableStepBytes; }
   void remove_steps(size_t count);
   bool has_reached_end(const MissingReads& missing) const;
 
@@ -119,7 +126,7 @@ class ReadSequence {
   uint64_t removed_count_ = 0;
   size_t passed_count_ = 0;  ///< The steps up to the furthest one that has been read.
   size_t window_;
-  size_t limited_window_ = 0;  ///< What fitted into the last `max_bytes`.
+  size_t limited_window_ = 0;  ///< What fitted into the last limits.
   uint64_t step_bytes_ = 0;
   uint64_t read_count_ = 0;
   uint64_t skipped_count_ = 0;

@@ -21,7 +21,7 @@ constexpr ByteRange kSlab{1'000'272, 1'048'272};
 /// Feeds a predictor with reads of one directory, and counts what it had not predicted.
 struct PredictorModel {
   explicit PredictorModel(std::vector<std::string> file_names, uint64_t window_bytes = 16 * kMiB)
-      : names(std::move(file_names)), predictor(window_bytes) {}
+      : names(std::move(file_names)), predictor({window_bytes, window_bytes}) {}
 
   static FileId get_id(size_t index) { return {index + 2}; }
 
@@ -251,9 +251,8 @@ TEST(RangePatternTest, IgnoresTheRangeOfASingleVisit) {
     visit->add_read({block * kBlockSize + 1, block * kBlockSize + 2});
     visits.push_back(visit);
   }
-  EXPECT_THAT(find_range_pattern(visits, kMiB).ranges,
+  EXPECT_THAT(find_range_pattern(visits).ranges,
               ElementsAre(ByteRange{0, kBlockSize}, ByteRange{7 * kBlockSize, 8 * kBlockSize}));
-  EXPECT_THAT(find_range_pattern(visits, kBlockSize).ranges, ElementsAre(ByteRange{0, kBlockSize}));
 }
 
 TEST(NumberedNameTest, KeepsEveryNameAndRefusesNegativeNumbers) {
