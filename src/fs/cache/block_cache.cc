@@ -62,7 +62,8 @@ void BlockCache::insert_small_file(const Attributes& file, const BlockList& cont
 }
 
 bool BlockCache::prefetch_ranges(Client& client, const FileState& file,
-                                 std::span<const ByteRange> ranges, bool is_streamed, RequestScope scope) {
+                                 std::span<const ByteRange> ranges, bool is_streamed,
+                                 RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
   bool has_started = false;
   for (const ByteRange& range : ranges) has_started |= prefetch_range(reader, range, is_streamed);

@@ -129,7 +129,8 @@ bool Prefetcher::start_prefetch(Prediction prediction) {
   const FileRef file = find_predicted_file(prediction);
   if (file && BlockCache::is_cacheable(client_, *file) &&
       !pending_lookups_.contains(prediction.key)) {
-    return client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed, make_scope());
+    return client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed,
+                                          make_scope());
   }
   if (task_count_ > client_.node.budget.block_cache_bytes / kTableBytesPerTask) return false;
   ++task_count_;
@@ -175,7 +176,8 @@ Task<> Prefetcher::look_up_prediction(Prediction prediction) {
     if (file->inode.attributes.is_importing)
       std::ignore = co_await demand_ranges(client_, *file, prediction.ranges, scope);
     if (BlockCache::is_cacheable(client_, *file))
-      client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed, scope);
+      client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed,
+                                     scope);
   }
   --task_count_;
 }

@@ -9,8 +9,8 @@
 
 namespace mayfly {
 
-/// Larger predictions are *streamed*: they wait in their receive buffers. Their reader is usually at
-/// the fetch in flight, so a copy into the block table would only add to that for its request.
+/// Larger predictions are *streamed*: they wait in their receive buffers. Their reader is usually
+/// at the fetch in flight, so a copy into the block table would only add to that for its request.
 inline constexpr uint64_t kMaxTableStepBytes = 512 * kKiB;
 
 /// A read that is expected. It names its file either by id or by `name`.
@@ -18,7 +18,7 @@ struct Prediction {
   uint64_t key = 0;  ///< See `make_read_key`.
   FileId file;
   EntryName name;
-  RangeList ranges;  ///< Ascending whole blocks, which may exceed the file.
+  RangeList ranges;          ///< Ascending whole blocks, which may exceed the file.
   bool is_streamed = false;  ///< See `kMaxTableStepBytes`.
 };
 

@@ -49,7 +49,8 @@ ReadPredictor::ReadPredictor(WindowBytes limits)
     : limits_(limits),
       max_reader_count_(std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerReader, 4, 1024)),
       max_index_size_(std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerName, 64, 1 << 16)),
-      successors_(std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerSuccessor, 256, 1 << 20)) {}
+      successors_(
+          std::clamp<uint64_t>(limits.table_bytes / kWindowBytesPerSuccessor, 256, 1 << 20)) {}
 
 ReadPredictor::Output ReadPredictor::record_read(const ObservedRead& read) {
   if (read.time >= period_end_) {
@@ -227,8 +228,9 @@ void ReadPredictor::add_sequence(Reader& reader, ReadOrder order, VisitList visi
 }
 
 void ReadPredictor::extend_first_sequence(Reader& reader, Output& output) {
-  std::ranges::move(reader.sequences.front().extend_window(get_window_share(reader), missing_, reader.credit, merger_),
-  std::back_inserter(output.predictions));
+  std::ranges::move(reader.sequences.front().extend_window(get_window_share(reader), missing_,
+                                                           reader.credit, merger_),
+                    std::back_inserter(output.predictions));
 }
 
 }  // namespace mayfly

@@ -19,7 +19,7 @@ ReadSequence::ReadSequence(ReadOrder order, VisitList visits, Options options,
     : order_(std::move(order)),
       visits_(std::move(visits)),
       is_unordered_(options.is_unordered),
- expected_length_(options.expected_length),
+      expected_length_(options.expected_length),
       counts_(counts),
       window_(options.window) {}
 
@@ -42,14 +42,18 @@ bool ReadSequence::record_read(uint64_t key, const std::shared_ptr<const FileVis
   passed_count_ = std::max(passed_count_, index + 1);
   remove_steps(passed_count_ - std::min(passed_count_, kReorderingDistance));
   if (expected_length_ && get_length() > *expected_length_) expected_length_.reset();
-  if (is_in_order && read_count_ % kReadsPerWindowStep == 0) window_ = std::min(window_ + 1, kMaxWindow);
+  if (is_in_order && read_count_ % kReadsPerWindowStep == 0)
+    window_ = std::min(window_ + 1, kMaxWindow);
   if (visit) visits_.push_back(visit);
   if (visits_.size() > kExampleCount) visits_.erase(visits_.begin());
   return true;
 }
 
-std::vector<Prediction> ReadSequence::extend_window(WindowBytes limits, const MissingReads& missing, PredictionCredit& credit, RangeMerger& merger) {
-  const auto get_max_bytes = [&] { return is_streamed() ? limits.streamed_bytes : limits.table_bytes; };
+std::vector<Prediction> ReadSequence::extend_window(WindowBytes limits, const MissingReads& missing,
+                                                    PredictionCredit& credit, RangeMerger& merger) {
+  const auto get_max_bytes = [&] {
+    return is_streamed() ? limits.streamed_bytes : limits.table_bytes;
+  };
   const auto has_space = [&](size_t step_count) {
     // A process must not stall at a file that is larger than its share.
     const uint64_t fitting_count = get_max_bytes() / std::max(step_bytes_, kBlockSize);
@@ -76,8 +80,8 @@ std::vector<Prediction> ReadSequence::extend_window(WindowBytes limits, const Mi
     truncate_ranges(prediction->ranges, get_max_bytes());
     prediction->is_streamed = is_streamed();
     const bool is_expected = removed_count_ + steps_.size() < expected_length_.value_or(UINT64_MAX);
-    const bool is_fetched = is_expected &&
-        !missing.contains(prediction->key) && (credit.try_spend(1) || is_unordered_);
+    const bool is_fetched =
+        is_expected && !missing.contains(prediction->key) && (credit.try_spend(1) || is_unordered_);
     steps_.push_back({prediction->key, is_fetched});
     if (is_fetched) batch.push_back(*std::move(prediction));
   }

@@ -161,7 +161,7 @@ TEST(ReadPredictorTest, MergesTheRangesOfProcessesOnlyWhileTheyReadTheSameFiles)
     }
     EXPECT_LE(model.miss_count, 3 * 16);
     EXPECT_LE(model.fetch_count, (distance == 0 ? 1 : 2) * 1200);
-    EXPECT_LE(model.blocks.size(), 3 * 16 * ReadSequence::kMaxWindow) << distance;
+    EXPECT_LE(model.blocks.size(), ReadSequence::kMaxWindow * 3 * 16) << distance;
   }
 }
 
