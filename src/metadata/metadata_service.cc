@@ -21,6 +21,7 @@
 #include "metadata/namespace/rename.h"
 #include "metadata/namespace/unnamed_files.h"
 #include "metadata/protocol/record_invariants.h"
+#include "metadata/writers/truncating_open.h"
 #include "metadata/writers/writers.h"
 
 namespace mayfly {
@@ -53,7 +54,8 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<GetInode, SetAttributes, PublishEntryChanges>(server);
   handle_requests<SetLock, TestLock, ConfirmLocks>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
-  handle_requests<AddWriter, PublishWrites, ReserveAppend, SetAppendTail>(server);
+  handle_requests<AddWriter, AddTruncatingWriter, PublishWrites, ReserveAppend, SetAppendTail>(
+      server);
   handle_requests<AddUser, RemoveUser>(server);
   handle_requests<ExtendFile, CheckWriteSpace, AwaitWrites, UpdateMounts>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);

@@ -158,6 +158,8 @@ Task<Status> Recorder::call_on_handle(Operation& operation) {
     case kFlush:
       // The checks treat an fsync and the close of a duplicate alike.
       if (operation.start.tick % 2 == 0) co_return co_await files.sync_file(handle);
+      // The handle stays in use, as after a wrong guess of the mount.
+      if (operation.start.tick % 4 == 1) co_return co_await files.flush_last_descriptor(handle);
       co_return co_await files.flush_file(handle);
     default:
       MAYFLY_CHECK(operation.kind == kClose);

@@ -95,7 +95,8 @@ INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,
                          testing::Values("allocation_shrinks_file", "announced_sync_not_reported",
                                          "append_ignores_unpublished_writes",
                                          "overwrite_keeps_version", "progress_not_collected",
-                                         "unsynced_writes_not_polled", "appends_overlap"),
+                                         "unsynced_writes_not_polled", "appends_overlap",
+                                         "truncating_open_skips_drain"),
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(RetirementRules, PlantedBugTest, testing::Values("last_copy_withdrawn"),

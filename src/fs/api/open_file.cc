@@ -3,6 +3,7 @@
 #include "fs/io/allocation.h"
 #include "fs/io/damage.h"
 #include "fs/io/killed_writers.h"
+#include "fs/io/local_placement.h"
 #include "fs/io/reads.h"
 #include "fs/io/writes.h"
 #include "fs/locks/lock_fence.h"
@@ -20,6 +21,12 @@ Task<Status> unlock_range(Client& client, FileRef file, FileHandle handle, FileL
     return request_lock(client, *file, handle, lock, LockMode::kTry, scope);
   }));
   co_return {};
+}
+
+Task<Status> unregister_at_flush(Client& client, FileRef file) {
+  co_return co_await retry_operation(client.node, {}, [&](RequestScope scope) {
+    return flush_and_unregister(client, *file, scope);
+  });
 }
 
 Task<Status> release_handle(Client& client, FileRef file, FileHandle handle, bool is_writable) {
@@ -113,6 +120,13 @@ Task<T> OpenFile::run_as_writer(Task<T> truncate, RequestScope scope) {
   co_return co_await truncate;
 }
 
+Task<Status> OpenFile::truncate_on_open(RequestScope scope) {
+  CO_ASSIGN_OR_RETURN(const bool has_truncated,
+                      co_await register_truncating_writer(client_, *file_, scope));
+  if (has_truncated) co_return {};
+  co_return co_await run_as_writer(truncate_to_zero(client_, *file_, scope), scope);
+}
+
 void OpenFile::record_creation() {
   file_->get_activity().syncs.confirm_report({.announced_serial = kCreationSerial});
   record_modification(client_, *file_);
@@ -130,8 +144,8 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
   if (is_writable_) CO_RETURN_IF_ERROR(co_await wait_for_kill_reports(*file_, limits.deadline));
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
     if (options.truncates && !has_truncated) {
-      Task<Status> truncate = truncate_to_zero(client_, *file_, scope);
-      if (is_writable_) truncate = run_write(run_as_writer(std::move(truncate), scope));
+      Task<Status> truncate = is_writable_ ? run_write(truncate_on_open(scope))
+                                           : truncate_to_zero(client_, *file_, scope);
       CO_RETURN_IF_ERROR(co_await truncate);
       has_truncated = true;
     }
@@ -271,7 +285,11 @@ Task<Status> OpenFile::link(LinkFile request, PathLeaseFlag was_path_leased, Ret
 Task<Status> OpenFile::flush(CloseState next_state, RetryLimits limits) {
   record_handle_close(client_, *file_, state_, next_state);
   if (is_writable_) file_->get_activity().syncs.record_close(handle_.value);
-  return sync_modifications(limits);
+  const bool is_last_close = is_writable_ && next_state == CloseState::kConfirmed &&
+                             file_->activity->writable_handle_count == 1 &&
+                             !client_.node.membership.is_sole_survivor();
+  return sync_modifications(is_last_close ? publish_last_close(limits) : publish_sync(limits),
+                            limits);
 }
 
 Task<Status> OpenFile::sync(RetryLimits limits) {
@@ -279,21 +297,24 @@ Task<Status> OpenFile::sync(RetryLimits limits) {
     file_->activity->syncs.closes.record_sync(state_, ++client_.modification_count);
     file_->activity->syncs.record_sync();
   }
-  return sync_modifications(limits);
+  return sync_modifications(publish_sync(limits), limits);
 }
 
-Task<Status> OpenFile::sync_modifications(RetryLimits limits) {
+Task<Status> OpenFile::sync_modifications(Task<Status> publication, RetryLimits limits) {
   record_flush(client_, *file_, handle_, LockKind::kFlock);
-  if (!is_writable_ || !std::exchange(has_unsynced_modifications_, false))
-    return publish_sync(limits);
-  const std::optional<uint32_t> kill_count = std::exchange(kill_count_, std::nullopt);
-  return kill_count ? clear_mark_and_flush(*kill_count, limits) : publish_sync(limits);
+  std::optional<uint32_t> kill_count;
+  if (is_writable_ && std::exchange(has_unsynced_modifications_, false))
+    kill_count.swap(kill_count_);
+  CO_RETURN_IF_ERROR(co_await publication);
+  if (kill_count) co_await clear_killed_writer(client_, *file_, *kill_count, limits);
+  co_return {};
 }
 
-Task<Status> OpenFile::clear_mark_and_flush(uint32_t kill_count, RetryLimits limits) {
-  CO_RETURN_IF_ERROR(co_await publish_sync(limits));
-  co_await clear_killed_writer(client_, *file_, kill_count, limits);
-  co_return {};
+Task<Status> OpenFile::publish_last_close(RetryLimits limits) {
+  if (!must_publish_sync(client_, *file_)) co_return {};
+  const Status status = co_await wait_for_release(
+      unregister_at_flush(client_, client_.cache.get_file(file_->get_id())), limits.deadline);
+  co_return must_publish_sync(client_, *file_) ? status : Status();
 }
 
 Task<Status> OpenFile::publish_sync(RetryLimits limits) {
@@ -387,7 +408,11 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   if (!is_writable_ && !has_locks) co_return {};
   FileActivity& activity = file_->get_activity();
   activity.syncs.record_close(handle_.value);
-  if (is_writable_ && --activity.writable_handle_count == 0) activity.syncs.record_sync();
+  if (is_writable_ && --activity.writable_handle_count == 0) {
+    activity.syncs.record_sync();
+    record_write_pattern(client_, *file_);
+    activity.creation_directory = {};
+  }
   record_handle_close(client_, *file_, state_, CloseState::kReleased);
   record_close(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && must_publish_sync(client_, *file_));

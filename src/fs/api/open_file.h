@@ -57,9 +57,11 @@ class OpenFile {
 
   void mark_modified();
   void record_append(uint64_t offset);
-  Task<Status> sync_modifications(RetryLimits limits);
-  Task<Status> clear_mark_and_flush(uint32_t kill_count, RetryLimits limits);
+  Task<Status> truncate_on_open(RequestScope scope);
+  /// Awaits `publication`, which is `publish_sync` or `publish_last_close`.
+  Task<Status> sync_modifications(Task<Status> publication, RetryLimits limits);
   Task<Status> publish_sync(RetryLimits limits);
+  Task<Status> publish_last_close(RetryLimits limits);
 
   Task<Status> wait_for_release(Task<Status> release, Deadline deadline);
 

@@ -47,6 +47,8 @@ struct FileActivity {
   bool is_writer = false;          ///< The node is registered and has not been drained since.
   bool is_polled = false;          ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
+  bool is_unregistered =
+      false;  ///< The primary has confirmed the removal, and no request has followed.
   bool is_appending = false;
   std::shared_ptr<AppendCall> append_call;  ///< See `FileSystem::set_append_call`.
   uint64_t append_serial = 0;          ///< Of the `ReserveAppend` of the attempt in flight, or 0.
@@ -59,6 +61,8 @@ struct FileActivity {
   bool is_placement_unknown = false;
   uint64_t deferral_serial = 0;  ///< A change voids the permissions to defer that are in flight.
   uint64_t written_end = 0;      ///< No write that this node has begun reaches beyond it.
+  FileId creation_directory;     ///< Set if `was_created_here` with a name.
+  std::optional<uint64_t> bulk_offset;  ///< See `WritePattern`.
   std::optional<WriteProgress> unpublished;
   uint64_t polled_serial = 0;  ///< Of the last `unpublished` that a poll has returned.
   uint64_t change_count = 0;   ///< Of the writes and truncates through handles that have ended.

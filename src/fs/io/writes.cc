@@ -11,175 +11,6 @@
 namespace mayfly {
 namespace {
 
-/// The release of a handle follows the close of its last descriptor at once. If its node is evicted
-/// within this delay after another close, the file has `WriteInterruption::kUnknown`.
-constexpr Duration kAnnouncementDelay = 200ms;
-
-/// Waits until `is_running`, a field of `activity`, is clear, and sets it while `task` runs.
-template <typename T>
-Task<T> run_exclusively(FileActivity& activity, bool& is_running, Deadline deadline, Task<T> task) {
-  while (is_running) {
-    if (deadline.has_passed()) co_return Error{ETIMEDOUT};
-    co_await activity.changed.wait(deadline.get_earliest_time());
-  }
-  is_running = true;
-  T result = co_await task;
-  is_running = false;
-  activity.changed.notify_all();
-  co_return result;
-}
-
-/// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
-Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
-  return run_exclusively(activity, activity.is_changing_registration, deadline, std::move(change));
-}
-
-/// Returns the request that must precede a write to `range`, if any.
-std::optional<AddWriter> plan_registration(const Client& client, FileState& file, FileRange range) {
-  const FileActivity& activity = file.get_activity();
-  AddWriter request{file.get_id(), divide_rounding_up(range.end, client.node.layout.chunk_size),
-                    plan_local_range(client, file, range)};
-  const std::optional<LocalRange>& local_range = file.inode.local_range;
-  const bool may_be_in_local_range = request.local_range || activity.is_placement_unknown ||
-                                     (local_range && range.end > local_range->begin);
-  request.needs_polling =
-      range.begin < range.end && (request.chunk_count > 1 || may_be_in_local_range);
-  const bool may_write = activity.is_writer && !activity.is_placement_unknown &&
-                         !request.local_range && request.chunk_count <= file.inode.chunk_limit &&
-                         (activity.is_polled || !request.needs_polling) &&
-                         !activity.syncs.needs_announcement();
-  return may_write ? std::nullopt : std::optional(request);
-}
-
-Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
-  std::optional<AddWriter> request = plan_registration(client, file, range);
-  if (!request) co_return {};
-  request->sync = file.activity->syncs.make_report();
-  if (request->local_range && !file.inode.local_range) ++client.local_range_count;
-  if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
-    file.get_activity().is_placement_unknown = true;
-  }
-  PendingGrant pending(client.cache, file.get_shard(), scope.lease);
-  pending.set_serial(client.shards.get_next_serial());
-  CO_ASSIGN_OR_RETURN(InodeGrant grant,
-                      co_await client.shards.call(file.get_shard(), *request, scope));
-  if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) {
-    ++file.get_activity().overtaken_grant_count;
-    co_return Error{kConflict};
-  }
-  file.get_activity().overtaken_grant_count = 0;
-  FileCache::install_inode(pending, file, std::move(grant));
-  file.get_activity().syncs.confirm_report(request->sync);
-  file.get_activity().is_writer = true;
-  file.get_activity().is_polled |= request->needs_polling;
-  file.get_activity().is_placement_unknown = false;
-  co_return {};
-}
-
-/// A sole survivor accepts no report, and counts its own files as synced and closed.
-bool must_report_sync(const Client& client, const FileState& file) {
-  const SyncTracker& syncs = file.activity->syncs;
-  return (syncs.has_unreported_sync() || syncs.closes.has_unreported_change()) &&
-         !client.node.membership.is_sole_survivor() &&
-         !is_bug_planted("announced_sync_not_reported");
-}
-
-/// Announces the handles that are still open after the close `serial`.
-Task<> send_announcement(Client& client, FileId id, uint64_t serial) {
-  const FileRef file = client.cache.get_file(id);
-  FileActivity* activity = file->activity.get();
-  if (activity == nullptr || activity->writable_handle_count == 0 ||
-      !file->inode.attributes.is_linked) {
-    co_return;
-  }
-  SyncTracker& syncs = activity->syncs;
-  if (!syncs.closes.is_last_close(serial) ||
-      !syncs.closes.announce_open_handles(++client.modification_count)) {
-    co_return;
-  }
-  const PublishWrites request{.file = id, .sync = syncs.make_report()};
-  auto reply = co_await client.shards.call(file->get_shard(), request,
-                                           {client.node.membership.get_lease_id()});
-  if (reply) file->update_inode(std::move(reply->state));
-}
-
-Task<> serve_announcements(Client& client) {
-  Executor& executor = client.node.executor;
-  IntrusiveList<PendingAnnouncement>& entries = client.announcements.entries;
-  while (!entries.empty()) {
-    PendingAnnouncement& entry = entries.front();
-    if (const Duration delay = entry.due_time - executor.get_time(); delay > 0s) {
-      co_await sleep_for(delay);
-      continue;
-    }
-    entry.unlink();
-    executor.spawn(send_announcement(client, entry.file, entry.serial));
-  }
-  client.announcements.has_task = false;
-}
-
-/// Replaces the file's pending announcement, which the close `serial` has made obsolete.
-void schedule_announcement(Client& client, FileState& file, uint64_t serial) {
-  PendingAnnouncement& entry = file.get_activity().syncs.close_announcement;
-  entry.unlink();
-  entry = {{}, file.get_id(), serial, client.node.executor.get_time() + kAnnouncementDelay};
-  client.announcements.entries.push_back(entry);
-  if (!std::exchange(client.announcements.has_task, true)) {
-    client.node.executor.spawn(serve_announcements(client));
-  }
-}
-
-enum class PublishMode : uint8_t { kImmediate, kFlush, kClose };
-
-Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
-  FileActivity& activity = file.get_activity();
-  PublishWrites request{.file = file.get_id(),
-                        .progress = activity.unpublished,
-                        .sync = activity.syncs.make_report()};
-  if (mode == PublishMode::kClose && activity.writable_handle_count == 0) {
-    // The registration may also be that of the file's creator, whose handle does not exist yet.
-    if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
-      co_return Error{kConflict};
-    }
-    if (activity.has_pending_marks()) co_return Error{kConflict};
-    request.removes_writer = true;
-    activity.suspend_writing();
-    client.cache.take_back(file.get_id(), file.get_shard(), false);
-    request.released = client.cache.release_file(&file, file.get_shard());
-  } else if (mode == PublishMode::kImmediate) {
-    if (!request.progress) co_return {};
-  } else {
-    if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld) &&
-        !must_report_sync(client, file)) {
-      if (activity.unpublished) activity.unpublished->is_deferred = true;
-      co_return {};
-    }
-    if ((!request.progress || request.progress->is_deferred) && !must_report_sync(client, file))
-      co_return {};
-    request.requests_deferral = activity.is_writer && activity.writable_handle_count > 1;
-  }
-  const uint64_t deferral_serial = activity.deferral_serial;
-  const uint64_t change_count = activity.change_count;
-  CO_ASSIGN_OR_RETURN(PublishWrites::Reply reply,
-                      co_await client.shards.call(file.get_shard(), request, scope));
-  file.update_inode(std::move(reply.state));
-  activity.syncs.confirm_report(request.sync);
-  if (!reply.may_be_open_elsewhere) activity.record_propagation(change_count);
-  if (reply.may_defer &&
-      (deferral_serial == activity.deferral_serial || is_bug_planted("overtaken_deferral_used"))) {
-    activity.may_defer_flushes = true;
-  }
-  if (activity.unpublished == request.progress) activity.unpublished.reset();
-  co_return {};
-}
-
-Task<Status> share_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
-  if (!must_publish_sync(client, file)) co_return {};
-  co_return co_await client.coalescer.share_request(
-      RequestCoalescer::make_key<PublishWrites>(file.get_id(), encode(mode).bytes), scope.deadline,
-      [&] { return send_publish(client, file, mode, scope); });
-}
-
 void record_unpublished_write(Client& client, FileActivity& activity, WriteProgress progress) {
   progress.serial = ++client.modification_count;
   if (const std::optional<WriteProgress>& earlier = activity.unpublished) {
@@ -218,8 +49,10 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
   progress.end = piece.end;
   WriteData request{{{file.get_id(), offset, progress.end}}};
   request.may_use_reserve = may_use_reserve;
-  if (offset < client.node.layout.chunk_size && !piece.is_in_local_range)
+  if (offset < client.node.layout.chunk_size && !piece.is_in_local_range) {
     request.progress = progress;
+    request.announcement = make_announcement(file);
+  }
   if (filter.mask != nullptr || filter.expected_bytes) {
     co_await RunUnlocked([&] { filter.apply_to(request); },
                          filter.mask != nullptr && bytes.size() >= kMinBulkBytes);
@@ -238,6 +71,7 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
     file.hold = std::min(file.hold, Hold::kHeld);
     co_return reply.get_error();
   }
+  if (request.announcement) file.activity->syncs.confirm_report(*request.announcement);
   if (!*reply || file.get_activity().unpublished)
     record_unpublished_write(client, file.get_activity(), progress);
   if (*reply) file.update_inode(**std::move(reply));
@@ -270,13 +104,14 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
 }
 
 /// Registers this node as a writer of `range`, and fixes the placement of the chunks up to its end.
-Task<Status> prepare_write(Client& client, FileState& file, FileRange range, RequestScope scope) {
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope));
+Task<Status> prepare_write(Client& client, FileState& file, FileRange range, RequestScope scope,
+                           bool defers_announcement = false) {
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope, defers_announcement));
   // A truncate, a delete or a rebuild of the size would miss the data.
   CO_RETURN_IF_ERROR(MAYFLY_VERIFY(file.activity->is_writer &&
                                    divide_rounding_up(range.end, client.node.layout.chunk_size) <=
                                        file.inode.chunk_limit));
-  file.activity->written_end = std::max(file.activity->written_end, range.end);
+  record_write_range(client.node.layout, *file.activity, range);
   co_return {};
 }
 
@@ -359,7 +194,8 @@ Task<Status> prepare_append_tail(Client& client, FileState& file, AppendRange ra
 
 /// Stores `bytes` in the range of `reservation`. An earlier attempt may have stored them if
 /// `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`. Fails with
-/// ECANCELED, and stores nothing, if another write has taken the start of the range.
+/// ECANCELED, and stores nothing, if another write has taken the start of the range or overtaken
+/// it.
 Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservation& reservation,
                                  std::span<const std::byte> bytes, bool is_resumed,
                                  RequestScope scope) {
@@ -375,6 +211,9 @@ Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservat
     const Status status =
         co_await prepare_append_tail(client, file, reservation.range, pieces, bytes, scope);
     if (status.get_code() == ENOSPC) reservation.stored_prefix = {offset, offset};
+    // The next attempt would take the bytes of other writes in the range for its own.
+    if (status.get_code() == kConflict && !is_bug_planted("unused_append_range_resumed"))
+      co_return Error{ECANCELED};
     CO_RETURN_IF_ERROR(status);
   }
   Status status;
@@ -389,6 +228,7 @@ Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservat
                                   filter, scope, may_use_reserve || !is_first);
     if (!status) break;
     stored_end = piece.end;
+    reservation.has_stored_piece = true;
   }
   const bool is_full = status.get_code() == ENOSPC;
   if (has_tail && (status || is_full || status.get_code() == ECANCELED)) {
@@ -407,38 +247,6 @@ void record_modification(Client& client, FileState& file) {
   file.get_activity().syncs.record_modification(++client.modification_count);
 }
 
-void record_handle_close(Client& client, FileState& file, HandleState& state, CloseState next) {
-  if (state.close_state == CloseState::kReleased) return;
-  CloseTracker& closes = file.get_activity().syncs.closes;
-  const uint64_t serial = ++client.modification_count;
-  closes.record_close(state, next, serial);
-  if (closes.has_handles()) schedule_announcement(client, file, serial);
-}
-
-bool must_publish_sync(const Client& client, const FileState& file) {
-  return file.activity && (file.activity->unpublished || must_report_sync(client, file));
-}
-
-Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
-  if (!plan_registration(client, file, range)) co_return {};
-  // An earlier change cannot complete while this node is alone.
-  if (file.get_activity().is_changing_registration && client.node.membership.is_sole_survivor()) {
-    co_return Error{scope.is_refusable && client.shards.is_store_read_only() ? EROFS : kConflict};
-  }
-  co_return co_await change_registration(file.get_activity(), scope.deadline,
-                                         send_add_writer(client, file, range, scope));
-}
-
-Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope) {
-  const auto register_if_open = [&]() -> Task<Status> {
-    // The release of the last handle ends the registration only if it follows this request.
-    if (file.activity->writable_handle_count == 0 || !file.inode.attributes.is_linked) co_return {};
-    co_return co_await send_add_writer(client, file, {}, scope);
-  };
-  if (!file.activity || file.activity->writable_handle_count == 0) co_return {};
-  co_return co_await change_registration(*file.activity, scope.deadline, register_if_open());
-}
-
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
                         std::span<const std::byte> bytes, WriteFilter& filter, bool is_ordered,
                         RequestScope scope) {
@@ -446,7 +254,8 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
   if (!filter.is_valid_for(bytes.size())) co_return Error{EINVAL};
   const FileRange range{file.get_id(), offset, offset + bytes.size()};
-  CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
+  CO_RETURN_IF_ERROR(
+      co_await prepare_write(client, file, range, scope, /*defers_announcement=*/true));
   FileActivity& activity = *file.activity;
   const auto needs_ordering = [&] {
     return is_ordered && range.end > file.get_attributes().size &&
@@ -455,7 +264,8 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
   while (needs_ordering() && std::ranges::count(activity.ordered_write_ends, offset) > 0) {
     if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
     co_await activity.changed.wait(scope.deadline.get_earliest_time());
-    CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
+    CO_RETURN_IF_ERROR(
+        co_await prepare_write(client, file, range, scope, /*defers_announcement=*/true));
   }
   const MutationGuard guard(file);
   co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, filter,
@@ -486,7 +296,8 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
   activity.written_end = kMaxFileSize;  // The offset is not known yet.
   // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
   const FileRange registered_range{file.get_id(), 1, 1};
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, registered_range, scope));
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, registered_range, scope,
+                                              /*defers_announcement=*/!reservation));
   RangeContents contents = RangeContents::kResumable;
   if (reservation && reservation->generation == file.inode.generation &&
       !is_bug_planted("append_fills_exposed_hole")) {
@@ -500,6 +311,10 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
   const uint64_t generation = file.inode.generation;
   ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
   if (reservation && reservation->generation == generation) {
+    // A hole has been punched over the stored bytes, and a new range would repeat them.
+    if (contents == RangeContents::kEmpty && reservation->has_stored_piece &&
+        !is_bug_planted("erased_append_repeated"))
+      contents = RangeContents::kExposedHole;
     if (contents == RangeContents::kEmpty) reservation.reset();
     if (reservation) request.interrupted = reservation->range;
   } else if (reservation && file.inode.emptied_generation <= reservation->generation) {
@@ -507,6 +322,7 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
     co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
                          file.get_id());
   }
+  if (!request.interrupted) request.announcement = make_announcement(file);
   activity.append_serial = client.shards.get_next_serial();
   if (AppendCall* const call = activity.append_call.get(); call != nullptr && !call->has_ended) {
     if (call->first_serial == 0) call->first_serial = activity.append_serial;
@@ -516,8 +332,9 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
   const auto reserve_and_fill = [&]() -> Task<Result<uint64_t>> {
     CO_ASSIGN_OR_RETURN(const AppendRange range,
                         co_await client.shards.call(file.get_shard(), request, scope));
-    reservation = {range, generation};
+    if (request.announcement) activity.syncs.confirm_report(*request.announcement);
     const bool is_resumed = request.interrupted && request.interrupted->id == range.id;
+    reservation = {range, generation, {}, is_resumed && reservation->has_stored_piece};
     if (is_resumed && contents == RangeContents::kExposedHole) {
       co_return make_error(EIO, "file {} was extended over a part of an interrupted append",
                            file.get_id());
@@ -564,19 +381,6 @@ Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool e
   const Status status = co_await erase_chunks(client, file, range, progress, scope);
   record_last_step(client, file, progress);
   co_return status;
-}
-
-Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {
-  return share_publish(client, file, PublishMode::kImmediate, scope);
-}
-
-Task<Status> flush_writes(Client& client, FileState& file, RequestScope scope) {
-  return share_publish(client, file, PublishMode::kFlush, scope);
-}
-
-Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope) {
-  return change_registration(file.get_activity(), scope.deadline,
-                             send_publish(client, file, PublishMode::kClose, scope));
 }
 
 Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {

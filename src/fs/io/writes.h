@@ -1,9 +1,10 @@
 #pragma once
 
-// Writing file data, and this node's registration as a file's writer.
+// Writing and truncating file data.
 
 #include "fs/api/client.h"
 #include "fs/io/write_filter.h"
+#include "fs/io/writer_registration.h"
 #include "metadata/protocol/growth_messages.h"
 
 namespace mayfly {
@@ -13,14 +14,11 @@ struct AppendReservation {
   AppendRange range;
   uint64_t generation = 0;
   std::optional<ByteRange> stored_prefix;  ///< See `FileSystem::append_file`.
+  bool has_stored_piece = false;           ///< A write to `range` has been acknowledged.
 };
 
 /// Records a create, or the begin or end of a write or truncate, as unsynced.
 void record_modification(Client& client, FileState& file);
-
-/// Records the close of a descriptor or the release of the handle with `state`. Handles that remain
-/// open for long afterwards are announced.
-void record_handle_close(Client& client, FileState& file, HandleState& state, CloseState next);
 
 /// Awaits `write`, which counts as unsynced until a sync that begins after it has ended.
 template <typename T>
@@ -34,16 +32,6 @@ Task<T> track_write(Client& client, FileState& file, Task<T> write) {
   record_modification(client, file);
   co_return result;
 }
-
-/// Returns whether the close or fsync that has just been recorded must wait for a message.
-bool must_publish_sync(const Client& client, const FileState& file);
-
-/// Registers this node as a writer of `range`, which may be empty, unless it is one already.
-Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope);
-
-/// Registers this node again if it has a writable handle of a file with a name. During its
-/// eviction, another node may have cleared the mark that stood for that handle.
-Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope);
 
 /// If `bytes` extend the file and `is_ordered`, they are stored
 /// after the `OrderedWrite` that ends at `offset`, and in ascending order, so a fault leaves no
@@ -81,15 +69,6 @@ Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestS
 /// Makes `range` a hole. With `extends_file` the size grows to its end, as for a write of zeros.
 Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool extends_file,
                         RequestScope scope);
-
-/// Publishes the size and mtime of the completed writes.
-Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope);
-
-/// As above, but the primary of a shared file may have agreed to collect them when it needs them.
-Task<Status> flush_writes(Client& client, FileState& file, RequestScope scope);
-
-/// As above, and ends the registration unless a writable handle is open.
-Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope);
 
 Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
                                            const AttributeChange& change, RequestScope scope);

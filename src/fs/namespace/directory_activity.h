@@ -8,6 +8,13 @@
 
 namespace mayfly {
 
+/// How a node has written the last files that it created in a directory. See local_placement.h.
+struct WritePattern {
+  uint64_t bulk_offset = 0;  ///< Where their local range begins, or would begin.
+  uint64_t size = 0;         ///< Of the last one.
+  uint32_t file_count = 0;   ///< Of the consecutive ones that had this `bulk_offset`.
+};
+
 /// What a node tracks for a directory whose entries it changes. See directory_changes.h.
 struct DirectoryActivity {
   struct Registration {
@@ -24,6 +31,7 @@ struct DirectoryActivity {
   std::vector<ShardId> missing_shards;  ///< For the next `AddEntryShard`.
   std::optional<EntryChanges> unpublished;
   TimePoint last_change_time;
+  WritePattern write_pattern;
 };
 
 }  // namespace mayfly

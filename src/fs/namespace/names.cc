@@ -4,6 +4,7 @@
 #include "fs/cache/block_cache.h"
 #include "fs/cache/path_lease.h"
 #include "fs/io/following.h"
+#include "fs/io/local_placement.h"
 #include "fs/namespace/directory_changes.h"
 #include "metadata/files/whole_files.h"
 #include "metadata/namespace/links.h"
@@ -73,13 +74,13 @@ Task<Result<FileRef>> look_up_with_first_block(Client& client, const EntryName& 
   co_return file;
 }
 
-Task<Status> send_create(Client& client, const CreateEntry& request, RequestScope scope,
-                         FileRef& file) {
+Task<Status> send_create(Client& client, CreateEntry request, RequestScope scope, FileRef& file) {
   if (client.cache.find_name(request.name)) co_return Error{EEXIST};
   const ShardId shard = get_entry_shard(client.node.layout, request.name);
   DirectoryChange change(client, request.name.directory);
   CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
   const bool is_regular = request.type == FileType::kRegular;
+  if (is_regular) request.local_range = predict_local_range(client, request.name.directory, shard);
   const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
   Result<InodeGrant> grant = co_await client.shards.call(shard, request, scope);
   const Status status = grant ? Status() : grant.get_error();
@@ -87,7 +88,11 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
     file = client.cache.get_file(grant->state.attributes.id);
     if (grant->hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
     FileCache::install_inode(pending, *file, *std::move(grant));
-    if (is_regular) record_creation(pending, *file);
+    if (is_regular) {
+      record_creation(pending, *file);
+      file->activity->creation_directory = request.name.directory;
+      file->activity->is_polled |= request.local_range && file->activity->is_writer;
+    }
     if (scope.lease != client.node.membership.get_lease_id())
       client.users.restore_registration(*file);
   }

@@ -6,6 +6,7 @@
 #include "metadata/files/append_tails.h"
 #include "metadata/files/chunks.h"
 #include "metadata/files/growth.h"
+#include "metadata/writers/writer_syncs.h"
 #include "metadata/writers/writers.h"
 
 namespace mayfly {
@@ -129,6 +130,7 @@ Task<Result<AppendRange>> assign_range(MetadataOperation operation, const Reserv
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
   record_append(inode, offset);
+  if (request.announcement) apply_sync_report(inode, operation.get_sender(), *request.announcement);
   const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
   raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
   Mutation mutation;

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "metadata/files/inodes.h"
+#include "metadata/writers/writer_syncs.h"
 #include "metadata/writers/writers.h"
 #include "replication/recovery/read_repair.h"
 
@@ -26,6 +27,8 @@ Result<WriteData::Reply> submit_write(MetadataOperation operation, WriteData& re
   if (request.progress) {
     ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(file));
     if (!apply_write_progress(operation, inode, *request.progress)) return Error{kLeaseEnded};
+    if (request.announcement)
+      apply_sync_report(inode, operation.get_sender(), *request.announcement);
     put_inode(mutation, file, inode);
     reply = make_inode_state(file, inode);
   }

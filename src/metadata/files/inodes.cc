@@ -202,6 +202,30 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetIno
   co_return co_await grant_inode(operation, request.file);
 }
 
+void apply_attribute_change(MetadataOperation operation, Mutation& mutation,
+                            const SetAttributes& request, Inode& inode, bool truncates) {
+  MetadataShard& shard = operation.shard;
+  const auto& [file, change] = request;
+  const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
+  const bool is_directory = inode.type == FileType::kDirectory;
+  if (change.damage_event == DamageEvent::kNone)
+    inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
+  if (is_directory && change.mtime_ns) begin_times_generation(inode);
+  if (change.size) inode.mtime_ns = inode.ctime_ns;
+  apply_writer_change(inode, change);
+  if (truncates) {
+    begin_truncate(mutation, file, inode, *change.size);
+    truncate_import(shard, mutation, file, inode);
+    erase_append_tail(shard, mutation, file);
+  }
+  inode.mode = change.mode.value_or(inode.mode) & kModeMask;
+  inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
+  if (change.atime_ns) inode.atime_ns = change.atime_ns;
+  apply_damage_change(mutation, file, inode, change, operation.get_sender().node,
+                      /*is_emptied=*/truncates && change.size == 0);
+  if (change.annotation) inode.annotation = *change.annotation;
+}
+
 Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAttributes& request) {
   MetadataShard& shard = operation.shard;
   const auto& [file, change] = request;
@@ -235,27 +259,10 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
 
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   Mutation mutation;
-  const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
-  const bool is_directory = inode.type == FileType::kDirectory;
-  if (change.damage_event == DamageEvent::kNone)
-    inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
-  if (is_directory && change.mtime_ns) begin_times_generation(inode);
-  if (change.size) inode.mtime_ns = inode.ctime_ns;
-  apply_writer_change(inode, change);
-  if (truncates) {
-    begin_truncate(mutation, file, inode, *change.size);
-    truncate_import(shard, mutation, file, inode);
-    erase_append_tail(shard, mutation, file);
-  }
-  inode.mode = change.mode.value_or(inode.mode) & kModeMask;
-  inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
+  apply_attribute_change(operation, mutation, request, inode, truncates);
   if (resets_delayed_mtimes) {
     for (WriterSync& sync : inode.writer_syncs) sync.may_delay_mtime = false;
   }
-  if (change.atime_ns) inode.atime_ns = change.atime_ns;
-  apply_damage_change(mutation, file, inode, change, operation.get_sender().node,
-                      /*is_emptied=*/truncates && change.size == 0);
-  if (change.annotation) inode.annotation = *change.annotation;
   put_inode(mutation, file, inode);
   CO_ASSIGN_OR_RETURN(InodeState reply, operation.attempt.submit_with_reply(
                                             std::move(mutation), make_inode_state(file, inode)));

@@ -9,6 +9,11 @@ namespace mayfly {
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request);
 Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAttributes& request);
 
+/// Applies `request` to `inode`, which the caller adds to `mutation`. With `truncates`, the holders
+/// must have been drained, and `recover_inode` erases the data in other shards afterwards.
+void apply_attribute_change(MetadataOperation operation, Mutation& mutation,
+                            const SetAttributes& request, Inode& inode, bool truncates);
+
 InodeState make_inode_state(FileId file, const Inode& inode);
 
 /// Finishes an interrupted truncate, rebuilds the size after a writer's eviction, and returns the

@@ -7,6 +7,7 @@
 #include "metadata/namespace/intents.h"
 #include "metadata/namespace/links.h"
 #include "metadata/protocol/entry_condition.h"
+#include "metadata/writers/writers.h"
 
 namespace mayfly {
 namespace {
@@ -123,10 +124,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
               .ctime_ns = now_ns,
               .symlink_target = request.symlink_target};
   if (request.type == FileType::kRegular) {
-    inode.writers.push_back(operation.get_sender());
-    inode.writer_syncs.push_back(
-        {.writer = operation.get_sender(), .announced_serial = kCreationSerial});
-    inode.sync_count = 0;
+    add_creator(operation, inode, request.local_range);
     inode.origin = request.origin;
   }
   if (request.type == FileType::kDirectory) {

@@ -42,7 +42,8 @@ struct ReserveAppend {
   /// The range of an earlier attempt in this generation. It is the reply, unless it was cancelled.
   std::optional<AppendRange> interrupted;
   bool keeps_turn = false;  ///< The next append of another node must first recall the turn.
-  std::optional<uint64_t> first_serial;  ///< See `AppendCall`.
+  std::optional<uint64_t> first_serial;    ///< See `AppendCall`.
+  std::optional<SyncReport> announcement;  ///< See `WriteData`. Not with `interrupted`.
 };
 
 /// Stores a copy of the tail of the append `id`, or erases it if there are no `blocks`. See

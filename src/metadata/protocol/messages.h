@@ -103,6 +103,7 @@ struct CreateEntry {
   uint32_t mode = 0;
   std::string symlink_target;
   FileOrigin origin = FileOrigin::kTruncated;
+  std::optional<LocalRange> local_range;  ///< As in `AddWriter`, together with `needs_polling`.
 
   Space estimate_space() const {
     return estimate_metadata_space(name.name.size() + 2 * symlink_target.size());
@@ -286,6 +287,7 @@ struct WriteData {
   std::optional<ByteMask> mask;           ///< The bytes outside it keep their stored values.
   bool may_use_reserve = false;  ///< It is admitted like an overwrite, although it adds data.
   std::optional<DataCondition> condition;  ///< Unless it holds, the request fails with ECANCELED.
+  std::optional<SyncReport> announcement;  ///< Only with `progress`. It saves an `AddWriter`.
 
   bool is_valid() const { return (!mask && !condition) || count_data_bytes() <= kMaxIoSize; }
   Space estimate_space() const {

@@ -164,11 +164,44 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
   return true;
 }
 
+void add_creator(MetadataOperation operation, Inode& inode,
+                 const std::optional<LocalRange>& local_range) {
+  inode.writers.push_back(operation.get_sender());
+  inode.writer_syncs.push_back(
+      {.writer = operation.get_sender(), .announced_serial = kCreationSerial});
+  inode.sync_count = 0;
+  if (!local_range) return;
+  update_placement(inode, local_range, operation.shard.get_context().layout.chunk_size);
+  if (!is_bug_planted("creator_not_polled")) require_polling(inode, operation.get_sender());
+}
+
+bool apply_registration(MetadataOperation operation, Inode& inode, const AddWriter& request) {
+  const LeasedNode sender = operation.get_sender();
+  const bool is_new = !contains_node(inode.writers, sender);
+  if (is_new) {
+    inode.writers.push_back(sender);
+    begin_registration(inode, sender.node, request.sync);
+    ++inode.registration_count;
+  }
+  const bool has_new_placement =
+      update_placement(inode, is_new ? std::nullopt : request.local_range,
+                       operation.shard.get_context().layout.chunk_size);
+  const bool has_new_report = apply_sync_report(inode, sender, request.sync);
+  const bool starts_polling = request.needs_polling && require_polling(inode, sender);
+  const bool was_synced = std::exchange(inode.is_synced, false);
+  return raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new ||
+         has_new_report || starts_polling || was_synced;
+}
+
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request) {
+  const FileLatch latch = co_await operation.shard.latch_file(request.file);
+  co_return co_await add_latched_writer(operation, request);
+}
+
+Task<Result<InodeGrant>> add_latched_writer(MetadataOperation operation, const AddWriter& request) {
   MetadataShard& shard = operation.shard;
   const FileId file = request.file;
   const LeasedNode sender = operation.get_sender();
-  const FileLatch latch = co_await shard.latch_file(file);
   CO_RETURN_IF_ERROR(
       co_await shard.get_holders().recall_file(file, RecallScope::kAttributes, sender.node));
   CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
@@ -179,19 +212,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
     CO_ASSIGN_OR_RETURN(inode, co_await recover_inode(shard, file));
   }
 
-  const bool is_new = !contains_node(inode.writers, sender);
-  if (is_new) {
-    inode.writers.push_back(sender);
-    begin_registration(inode, sender.node, request.sync);
-    ++inode.registration_count;
-  }
-  const bool has_new_placement = update_placement(
-      inode, is_new ? std::nullopt : request.local_range, shard.get_context().layout.chunk_size);
-  const bool has_new_report = apply_sync_report(inode, sender, request.sync);
-  const bool starts_polling = request.needs_polling && require_polling(inode, sender);
-  const bool was_synced = std::exchange(inode.is_synced, false);
-  if (raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new ||
-      has_new_report || starts_polling || was_synced) {
+  if (apply_registration(operation, inode, request)) {
     Mutation mutation;
     put_inode(mutation, file, inode);
     CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));

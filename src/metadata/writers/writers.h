@@ -11,6 +11,16 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
 Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
                                                  const PublishWrites& request);
 
+/// Serves `request` for a caller that holds the file's latch.
+Task<Result<InodeGrant>> add_latched_writer(MetadataOperation operation, const AddWriter& request);
+
+/// Applies `request` to `inode`, and returns whether that has changed it.
+bool apply_registration(MetadataOperation operation, Inode& inode, const AddWriter& request);
+
+/// Makes the sender the writer of the new `inode`. See `CreateEntry::local_range`.
+void add_creator(MetadataOperation operation, Inode& inode,
+                 const std::optional<LocalRange>& local_range);
+
 bool is_evicted(const MetadataShard& shard, LeasedNode writer);
 bool has_evicted_writer(const MetadataShard& shard, const Inode& inode);
 

@@ -280,6 +280,41 @@ TEST(AppendTest, PausedAppendDoesNotFillTheHoleOfAnotherNodesWrite) {
             hole + hole + "22,111122");
 }
 
+TEST(AppendTest, PausedAppendIsNotRepeatedAfterAHoleWasPunchedOverIt) {
+  const auto scenario = [] {
+    SharedLog log(2);
+    const auto append = log.start_partial_append();
+    log.cluster.pause_and_evict(kClient);
+    log.cluster.clear_filters();
+    EXPECT_EQ(log.read_records(), "1111");
+    log.cluster.observer
+        .call(&FileSystem::allocate_range, log.observer_handle,
+              {.offset = log.offset, .length = 4, .erases_data = true})
+        .get();
+    log.cluster.rejoin_node(kClient);
+    const int code = append.get_code();
+    return std::pair(code, log.read_records());
+  };
+  const std::string hole(4, '\0');
+  EXPECT_EQ(scenario(), std::pair(EIO, hole));
+  EXPECT_EQ(run_with_bug("erased_append_repeated", scenario), std::pair(0, hole + "1111"));
+}
+
+TEST(AppendTest, AppendThatIsOvertakenBeforeItsFirstPieceGetsANewRange) {
+  const auto scenario = [] {
+    SharedLog log(2);
+    log.cluster.filter_requests<SetAppendTail>(kClient, FrameAction::kHold);
+    const auto append = log.start_append();
+    log.cluster.observer.write_file(log.observer_handle, log.offset + 3, "33").get();
+    log.append_on_observer().get();
+    log.cluster.release_frames();
+    const int code = append.get_code();
+    return std::pair(code, log.read_records().substr(3));
+  };
+  EXPECT_EQ(scenario(), std::pair(0, std::string("33221111")));
+  EXPECT_EQ(run_with_bug("unused_append_range_resumed", scenario).first, EIO);
+}
+
 TEST(AppendTest, CrashedAppenderLeavesNoHole) {
   SharedLog log;
   log.cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);

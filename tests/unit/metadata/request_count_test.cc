@@ -18,8 +18,7 @@ TEST(RequestCountTest, NodeRegistersOnceForAllItsWritableHandles) {
     const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
     cluster.client.write_file(handle, offset, "x").get();
   }
-  // The second announces the first write.
-  EXPECT_EQ(count_requests<AddWriter>(cluster.take_requests()), 2);
+  EXPECT_EQ(count_requests<AddWriter>(cluster.take_requests()), 1);
 }
 
 TEST(RequestCountTest, PrimaryKeepsManyMutationsOfAShardInFlight) {
