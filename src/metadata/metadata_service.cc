@@ -18,6 +18,7 @@
 #include "metadata/namespace/entries.h"
 #include "metadata/namespace/intents.h"
 #include "metadata/namespace/links.h"
+#include "metadata/namespace/listings.h"
 #include "metadata/namespace/rename.h"
 #include "metadata/namespace/unnamed_files.h"
 #include "metadata/protocol/record_invariants.h"
@@ -61,6 +62,9 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures>(server);
+  context.endpoint.handle_calls<ListShards>([&server](CallContext&, ListShards listing) {
+    return serve_shard_listing(server, std::move(listing));
+  });
   replicas.start(std::bind_front(&MetadataService::begin_term, this));
   context.membership.add_observer(
       [this](const ViewChange&, std::span<const ShardId> changed) { remove_ended_terms(changed); });

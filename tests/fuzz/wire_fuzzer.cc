@@ -11,6 +11,7 @@
 #include "metadata/namespace/directory_moves.h"
 #include "metadata/namespace/directory_times.h"
 #include "metadata/namespace/links.h"
+#include "metadata/namespace/listings.h"
 #include "metadata/protocol/growth_messages.h"
 #include "metadata/protocol/internal_messages.h"
 #include "metadata/protocol/messages.h"
@@ -29,13 +30,14 @@ using MessageTypes = boost::mp11::mp_list<
     HistoryRequest, LinkProbe, ExitNotice, ForwardedExitNotice, RequestBatch, GrantSpace, Replicate,
     Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
     ReadPrimary, FencePrimary, SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry,
-    RenameEntry, IsChangeAwaited, CheckWriteSpace, ListEntries, GetDirectory, AddEntryShard,
-    GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend, ExtendFile, AwaitWrites,
-    ReportProgress, WriteData, ReadData, Recall, EndDeferral, ReportHolds, RestoreHolds, SetLock,
-    GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty, FreeDirectory, BeginMove,
-    GetParents, LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile,
-    CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges,
-    AddUser, RemoveUser, SetAppendTail, RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount>;
+    RenameEntry, IsChangeAwaited, CheckWriteSpace, ListEntries, ListShards, GetDirectory,
+    AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend, ExtendFile,
+    AwaitWrites, ReportProgress, WriteData, ReadData, Recall, EndDeferral, ReportHolds,
+    RestoreHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty,
+    FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted, SetParent, ForgetRename,
+    CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges,
+    FlushEntryChanges, AddUser, RemoveUser, SetAppendTail, RecallAppendTurn, OfferRepair,
+    UpdateMounts, UpdateMount>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

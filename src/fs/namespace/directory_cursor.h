@@ -31,6 +31,7 @@ struct DirectoryCursor {
   bool is_within_page = false;
   /// Is set once a page was evicted before its end, and then doubles with each finished page.
   std::optional<uint32_t> page_entry_limit;
+  uint32_t readahead_end_group = 0;     ///< The ranges before this group have been fetched ahead.
   uint64_t serial = 0;                  ///< See `ListingCache`.
   std::vector<ListingRange> remaining;  ///< The last is the current one.
 };

@@ -14,6 +14,9 @@ constexpr size_t kShardsPerRange = 4 * RequestBatch::kMaxSize;
 constexpr uint32_t kMaxEntriesPerCall = 256;
 /// The shards' own limit on the bytes of a reply usually ends a page earlier.
 constexpr uint32_t kMaxEntriesPerPage = 1 << 16;
+/// Bound the ranges that a listing fetches ahead, and the entries that it expects in them.
+constexpr size_t kMaxReadaheadRanges = 16;
+constexpr size_t kMaxReadaheadEntries = 8192;
 
 /// Returns the cached page at `position`, or else the result of `fetch() -> Result<ListingPage>`.
 template <typename Fetch>
@@ -150,6 +153,32 @@ Task<Result<PagePointer>> get_range_page(Client& client, DirectoryCursor& cursor
   co_return page;
 }
 
+/// Leaves the first page of the last range of `cursor` in the cache.
+Task<> fetch_range_ahead(Client& client, DirectoryCursor cursor, std::vector<ShardId> shards,
+                         RequestScope scope) {
+  std::ignore = co_await get_range_page(client, cursor, shards, scope);
+}
+
+/// Starts the requests for the `range_count` ranges from `first_group` on, unless they have begun.
+void start_readahead(Client& client, DirectoryCursor& cursor, std::optional<uint32_t> first_group,
+                     size_t range_count, RequestScope scope) {
+  if (cursor.page_entry_limit) return;  // The cache is short of memory.
+  if (cursor.is_within_page) return;
+  const View& view = client.node.get_view();
+  for (std::optional<uint32_t> group = first_group; group && range_count > 0; --range_count) {
+    const ListingRange range{.first_group = group};
+    RangeShards next = list_range_shards(view, range, cursor.interleaves_nodes);
+    group = next.next_group;
+    if (range.first_group < cursor.readahead_end_group) continue;
+    cursor.readahead_end_group = group.value_or(UINT32_MAX);
+    const auto is_served = [&](ShardId shard) { return view.get_assignment(shard).is_served(); };
+    if (!std::ranges::all_of(next.shards, is_served)) continue;
+    client.node.executor.spawn(fetch_range_ahead(
+        client, {.directory = cursor.directory, .serial = cursor.serial, .remaining = {range}},
+        std::move(next.shards), scope));
+  }
+}
+
 /// Returns the next entries of `page`, and advances `cursor` past them.
 std::vector<DirectoryEntry> take_entries(DirectoryCursor& cursor, const ListingPage& page,
                                          std::optional<uint32_t> next_group) {
@@ -184,8 +213,14 @@ Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, Directory
   std::vector<DirectoryEntry> entries;
   while (entries.empty() && !cursor.remaining.empty()) {
     const RangeShards range = select_range(client.node.get_view(), cursor);
+    start_readahead(client, cursor, range.next_group, 1, scope);
     CO_ASSIGN_OR_RETURN(const PagePointer page,
                         co_await get_range_page(client, cursor, range.shards, scope));
+    // Large pages amortize their round trips.
+    const size_t range_count =
+        page->resume_after ? 0 : kMaxReadaheadEntries / (page->entries.size() + 1);
+    start_readahead(client, cursor, range.next_group, std::min(range_count, kMaxReadaheadRanges),
+                    scope);
     entries = take_entries(cursor, *page, range.next_group);
   }
   co_return entries;

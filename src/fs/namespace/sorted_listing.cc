@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/task_group.h"
+#include "metadata/namespace/listings.h"
+
 namespace mayfly {
 namespace {
 
 /// Bounds the replies that are in memory at once.
 constexpr size_t kShardsPerRound = 8 * RequestBatch::kMaxSize;
+constexpr size_t kCallConcurrency = 16;
 
 /// Returns a count that one shard's part of `max_count` names, a Poisson variable, rarely reaches.
 uint32_t compute_shard_limit(uint32_t max_count, size_t shard_count) {
@@ -15,12 +19,51 @@ uint32_t compute_shard_limit(uint32_t max_count, size_t shard_count) {
   return std::min(static_cast<uint32_t>(mean + 4 * std::sqrt(mean)) + 3, max_count + 1);
 }
 
-void merge_pages(DirectoryPage& page, std::vector<DirectoryPage> shard_pages, uint32_t max_count) {
-  for (DirectoryPage& shard_page : shard_pages) {
-    const std::optional<std::string>& end = shard_page.resume_after;
-    if (end && (!page.resume_after || *end < *page.resume_after)) page.resume_after = end;
-    std::ranges::move(shard_page.entries, std::back_inserter(page.entries));
+/// Returns one request for each node that serves some of `shards`, and adds the rest to `unserved`.
+std::vector<std::pair<NodeId, ListShards>> group_by_primary(const View& view,
+                                                            std::span<const ShardId> shards,
+                                                            const ListShards& empty_listing,
+                                                            std::vector<ShardId>& unserved) {
+  std::vector<std::pair<NodeId, ListShards>> listings;
+  absl::flat_hash_map<NodeId, size_t> open_listings;
+  for (const ShardId shard : shards) {
+    const ShardAssignment& assignment = view.get_assignment(shard);
+    if (!assignment.is_served()) {
+      unserved.push_back(shard);
+      continue;
+    }
+    const auto [open, is_new] = open_listings.try_emplace(assignment.primary.node, listings.size());
+    if (is_new) listings.emplace_back(assignment.primary.node, empty_listing);
+    std::vector<ShardId>& listed_shards = listings[open->second].second.shards;
+    listed_shards.push_back(shard);
+    if (listed_shards.size() == RequestBatch::kMaxSize) open_listings.erase(open);
   }
+  return listings;
+}
+
+/// Appends the entries of the idle ones of `shards` to `page`, and returns the other shards.
+Task<std::vector<ShardId>> list_idle_shards(const NodeContext& node,
+                                            std::span<const ShardId> shards,
+                                            const ListEntries& request, Deadline deadline,
+                                            DirectoryPage& page) {
+  if (node.membership.is_sole_survivor()) co_return {shards.begin(), shards.end()};
+  std::vector<ShardId> omitted;
+  const auto listings =
+      group_by_primary(node.get_view(), shards, {node.get_epoch(), {}, request}, omitted);
+  const auto call_node = [&](size_t index) -> Task<Status> {
+    const auto& [primary, listing] = listings[index];
+    Result<ListShards::Reply> reply =
+        co_await node.endpoint.call(primary, listing, {deadline.get_earliest_time()});
+    std::ranges::copy(reply ? reply->omitted_shards : listing.shards, std::back_inserter(omitted));
+    if (reply) append_page(page, std::move(reply->page));
+    co_return {};
+  };
+  std::ignore = co_await run_concurrently(listings.size(), kCallConcurrency, call_node);
+  co_return omitted;
+}
+
+/// Keeps the first `max_count` names of those that every shard's reply covers.
+void sort_page(DirectoryPage& page, uint32_t max_count) {
   std::erase_if(page.entries, [&](const DirectoryEntry& entry) {
     return page.resume_after && entry.name > *page.resume_after;
   });
@@ -41,8 +84,11 @@ Task<Result<DirectoryPage>> fetch_sorted_entries(Client& client, std::span<const
   while (!shards.empty()) {
     const auto round = shards.first(std::min(shards.size(), kShardsPerRound));
     shards = shards.subspan(round.size());
-    CO_ASSIGN_OR_RETURN(auto pages, co_await client.shards.call_many(round, make_request, scope));
-    merge_pages(page, std::move(pages), max_count);
+    const std::vector<ShardId> omitted =
+        co_await list_idle_shards(client.node, round, request, scope.deadline, page);
+    CO_ASSIGN_OR_RETURN(auto parts, co_await client.shards.call_many(omitted, make_request, scope));
+    for (DirectoryPage& part : parts) append_page(page, std::move(part));
+    sort_page(page, max_count);
   }
   page.entries.shrink_to_fit();
   co_return page;

@@ -10,12 +10,7 @@
 #include "metadata/writers/writers.h"
 
 namespace mayfly {
-namespace {
 
-/// Keeps a `RequestBatch` of listings small.
-constexpr uint64_t kMaxListingBytes = 2 * kKiB;
-
-/// Returns the entry as no transaction can change it retroactively.
 Task<Result<LatchedEntry>> read_entry(MetadataOperation operation, const EntryName& name) {
   if (!operation.attempt.is_read_only()) co_return co_await latch_entry(operation.shard, name);
   std::optional<Entry> entry = operation.shard.load_entry(name);
@@ -25,8 +20,6 @@ Task<Result<LatchedEntry>> read_entry(MetadataOperation operation, const EntryNa
   }
   co_return LatchedEntry{entry};
 }
-
-}  // namespace
 
 Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& name,
                                        std::optional<TransactionId> transaction) {
@@ -164,35 +157,6 @@ Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& reque
   CO_RETURN_IF_ERROR(operation.attempt.submit_with_reply(std::move(mutation)));
   start_intent(shard, intent);
   co_return {};
-}
-
-Task<Result<ListEntries::Reply>> serve_request(MetadataOperation operation,
-                                               const ListEntries& request) {
-  ListEntries::Reply reply;
-  std::optional<EntryName> prepared;
-  uint64_t byte_count = 0;
-  const auto add_entry = [&](std::string_view name, std::string_view value) {
-    const auto entry = Decoder(value).read_value<Entry>();
-    byte_count += name.size() + value.size();
-    if (entry.preparation) {
-      prepared = {request.directory, std::string(name)};
-    } else {
-      reply.entries.push_back({std::string(name), entry.file, entry.type});
-    }
-    const bool is_full =
-        byte_count >= kMaxListingBytes || reply.entries.size() == request.max_count;
-    if (prepared || is_full) reply.resume_after = name;
-    return !reply.resume_after;
-  };
-  scan_prefix(operation.shard.get_store(), make_entry_key({request.directory}).bytes,
-              request.after_name + '\0', add_entry);
-  if (prepared) {
-    CO_ASSIGN_OR_RETURN(const LatchedEntry resolved, co_await read_entry(operation, *prepared));
-    if (const auto& entry = resolved.entry) {
-      reply.entries.push_back({prepared->name, entry->file, entry->type});
-    }
-  }
-  co_return reply;
 }
 
 }  // namespace mayfly

@@ -1,6 +1,6 @@
 #pragma once
 
-// Looking up, creating, removing and listing directory entries.
+// Looking up, creating and removing directory entries.
 
 #include "metadata/metadata_shard.h"
 
@@ -9,8 +9,6 @@ namespace mayfly {
 Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp& request);
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const CreateEntry& request);
 Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& request);
-Task<Result<ListEntries::Reply>> serve_request(MetadataOperation operation,
-                                               const ListEntries& request);
 
 struct LatchedEntry {
   std::optional<Entry> entry;  ///< If it is absent, it stays so only until the task suspends.
@@ -26,6 +24,9 @@ inline constexpr TransactionId kNoTransaction{};
 /// unless that one is awaitable.
 Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& name,
                                        std::optional<TransactionId> transaction = {});
+
+/// Returns the entry as no transaction can change it retroactively.
+Task<Result<LatchedEntry>> read_entry(MetadataOperation operation, const EntryName& name);
 
 /// Prepares the entry, and waits until `intent` has resolved it. `on_behalf_of` names the rename
 /// that the intent is a part of, if any.

@@ -122,6 +122,26 @@ ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, Space
       });
 }
 
+std::vector<ShardId> ShardServer::read_idle_shards(
+    Epoch epoch, std::span<const ShardId> shards,
+    absl::FunctionRef<bool(const ShardStore&)> read_records) {
+  // While the lease lasts, no successor has changed what these copies hold.
+  const bool has_lease =
+      context_.membership.has_lease() || is_bug_planted("idle_shard_read_without_lease");
+  if (epoch != context_.get_epoch() || !has_lease) return {shards.begin(), shards.end()};
+  replicas_.record_application_request();
+  std::vector<ShardId> omitted_shards;
+  for (const ShardId id : shards) {
+    const std::shared_ptr<PrimaryShard> shard = replicas_.find_primary(id);
+    const bool is_idle =
+        shard && shard->is_open() && !shard->is_deposed() &&
+        (!shard->has_pending_mutations() || is_bug_planted("uncommitted_records_listed"));
+    if (!is_idle || !read_records(shard->get_store())) omitted_shards.push_back(id);
+  }
+  context_.counters.requests_served += shards.size() - omitted_shards.size();
+  return omitted_shards;
+}
+
 void ShardServer::register_handler(uint32_t message_type, Endpoint::EncodedHandler handler) {
   handlers_[message_type] = handler;
   context_.endpoint.register_handler(message_type, std::move(handler));

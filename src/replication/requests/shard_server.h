@@ -103,6 +103,11 @@ class ShardServer {
                      });
   }
 
+  /// Calls `read_records` for each of `shards` whose records a sender with `epoch` may see at once.
+  /// Returns the other shards, and those for which it returns false.
+  std::vector<ShardId> read_idle_shards(Epoch epoch, std::span<const ShardId> shards,
+                                        absl::FunctionRef<bool(const ShardStore&)> read_records);
+
  private:
   using Execute = absl::FunctionRef<Task<Result<Encoded>>()>;
 

@@ -46,6 +46,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   Epoch get_migration_epoch() const { return migration_epoch_; }
   CopyAddress get_backup_address() const { return {id_, backup_.created, context_.get_epoch()}; }
   ShardStore& get_store() { return replica_->get_store(); }
+  bool is_open() const { return is_open_; }
   bool is_deposed() const { return is_deposed_; }
   uint64_t get_last_sequence() const { return committed_ + pending_.size(); }
   bool has_pending_mutations() const { return !pending_.empty(); }

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/messages.h"
 #include "fixture/test_cluster.h"
+#include "metadata/namespace/listings.h"
 #include "metadata/protocol/messages.h"
 
 namespace mayfly {
@@ -136,7 +137,7 @@ TEST(CoalescingRuleTest, ListingIgnoresPagesThatWereRequestedBeforeItBegan) {
   const auto scenario = [] {
     TestCluster cluster;
     cluster.add_file();
-    cluster.filter_replies<RequestBatch>(kPrimary, FrameAction::kHold);
+    cluster.filter_replies<ListShards>(kPrimary, FrameAction::kHold);
     const auto earlier_listing = cluster.client.list_directory(kRootDirectory);
     cluster.run_briefly();
     cluster.add_file();

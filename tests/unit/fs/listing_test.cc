@@ -6,6 +6,7 @@
 
 #include "fixture/test_cluster.h"
 #include "fs/api/client_memory.h"
+#include "metadata/namespace/listings.h"
 
 namespace mayfly {
 namespace {
@@ -61,7 +62,7 @@ TEST(ListingTest, InterleavedListingsOfLargeDirectoriesStayWithinTheirMemory) {
   }
   for (const Listing& listing : listings) EXPECT_TRUE(std::ranges::equal(listing.names, names));
   // Nearly every call has lost its page, and costs at most one message to each node.
-  const size_t message_count = count_requests<RequestBatch>(cluster.take_requests());
+  const size_t message_count = count_requests<ListShards>(cluster.take_requests());
   EXPECT_GE(message_count, call_count * options.node_count / 2);
   EXPECT_LE(message_count, call_count * options.node_count);
 }
@@ -92,6 +93,66 @@ TEST(ListingTest, PageOfALaterListingRepeatsAndSkipsNoEntry) {
     EXPECT_EQ(cluster.client.list_directory(kRootDirectory).get().size(), 200 - removed_count);
   }
   EXPECT_TRUE(std::ranges::equal(listing.names, names));
+}
+
+TEST(ListingTest, IdleShardsCostOneMessageForEachNode) {
+  TestCluster cluster;
+  const auto names = add_entries(cluster, kRootDirectory, 100);
+  cluster.run_for(1s);
+  cluster.take_requests();
+  EXPECT_EQ(cluster.client.list_directory(kRootDirectory).get().size(), names.size());
+  const std::vector<FrameSummary> requests = cluster.take_requests();
+  EXPECT_EQ(count_requests<ListShards>(requests), cluster.get_options().node_count - 1);
+  EXPECT_EQ(count_requests<RequestBatch>(requests) + count_requests<ListEntries>(requests), 0);
+}
+
+TEST(ListingTest, SmallDirectoryFetchesLaterRangesWhileOneIsOutstanding) {
+  ClusterOptions options = make_test_options();
+  options.node_count = 20;
+  options.shard_count = options.node_count * kShardsPerNode;
+  TestCluster cluster(options);
+  const auto names = add_entries(cluster, kRootDirectory, 100);
+  cluster.run_for(1s);
+  cluster.take_requests();
+  cluster.filter_replies<ListShards>(NodeId{5}, FrameAction::kHold);  // It is in the second range.
+  const auto listing = cluster.client.list_directory(kRootDirectory);
+  cluster.run_briefly();
+  EXPECT_EQ(count_requests<ListShards>(cluster.take_requests()), options.node_count - 1);
+  cluster.release_frames();
+  EXPECT_EQ(listing.get().size(), names.size());
+  EXPECT_EQ(count_requests<ListShards>(cluster.take_requests()), 0);
+}
+
+TEST(ListingRuleTest, UncommittedEntryIsNotListed) {
+  const auto count_early_listings = [] {
+    TestCluster cluster;
+    cluster.add_file();
+    cluster.filter_requests<Replicate>(kPrimary, FrameAction::kHold);
+    const auto creation = cluster.observer.make_directory(cluster.make_name());
+    cluster.run_briefly();
+    const auto listing = cluster.client.list_directory(kRootDirectory);
+    cluster.run_briefly();
+    const bool is_early = listing.is_ready();
+    cluster.release_frames();
+    creation.get();
+    EXPECT_EQ(listing.get().size(), 2);
+    return is_early ? 1 : 0;
+  };
+  EXPECT_EQ(count_early_listings(), 0);
+  EXPECT_EQ(run_with_bug("uncommitted_records_listed", count_early_listings), 1);
+}
+
+TEST(ListingRuleTest, EvictedPrimaryDoesNotListItsOldCopy) {
+  const auto get_listing_code = [] {
+    TestCluster cluster;
+    cluster.add_file();
+    const EntryName name = cluster.make_name();
+    cluster.evict_without_notice(kPrimary);
+    cluster.observer.make_directory(name).get();
+    return cluster.get_client(kPrimary).list_directory(kRootDirectory).get_code();
+  };
+  EXPECT_EQ(get_listing_code(), EIO);
+  EXPECT_EQ(run_with_bug("idle_shard_read_without_lease", get_listing_code), 0);
 }
 
 TEST(ListingRuleTest, ShardThatWasUnavailableResumesAtItsPosition) {

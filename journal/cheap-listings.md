@@ -1,0 +1,30 @@
+# Listing a small directory that is spread over all shards
+
+## Problem
+
+A tree walk took six times as long as on MooseFS. A directory with more entry shards than the store has nodes, and at least 16, counts as
+spread. So the listing of 100 files on 8 nodes visited 512 shards. Each visit was a whole request inside a `RequestBatch`: a header, two
+strings, and six coroutine frames. That came to about 3 us a shard. The two ranges of 256 shards were also fetched one after the other;
+1,000 nodes have 250 of them.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| List more shards in the directory's inode before it counts as spread | Not built. Each further shard costs a create one more replicated round trip |
+| A compact `RequestBatch` with one body | Not built. It keeps the coroutines, which are most of the cost |
+| **`ListShards`:** one request for each node, served without suspending | Chosen. A shard that has uncommitted mutations, a prepared entry, no lease or another epoch is named in the reply, and gets the general request |
+| Ranges of 64 nodes instead of 4 | Not built. The pages in flight would not fit a daemon of 64 MiB, and a size that depends on the memory would give nodes different orders |
+| **Fetch up to 16 ranges ahead** while pages are small | Chosen. The order stays the same, and such a page was still requested after the listing began |
+
+## Figures
+
+One process lists 20 directories of 100 files on 8 local daemons, 100 times. Three alternating runs on a busy machine, with both changes;
+they were not timed separately.
+
+| | us a listing |
+|---|---|
+| Before | 891, 821, 812 |
+| After | 326, 322, 339 |
+
+By the code, a small spread directory on 1,000 nodes now takes about 16 round trips in sequence. That was not measured.
