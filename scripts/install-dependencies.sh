@@ -57,6 +57,7 @@ test_packages=(
   libclang-rt-19-dev
   llvm-19
   make
+  mpich
   munge
   mypy
   nftables

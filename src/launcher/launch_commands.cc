@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdlib>
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "daemon/slurm_client.h"
@@ -96,6 +97,12 @@ CommandLine make_mpirun_command(const StepNodes& nodes) {
   return command;
 }
 
+CommandLine make_custom_command(const std::string& text, uint32_t node_count) {
+  const std::string launcher =
+      absl::StrReplaceAll(text, {{std::string(kNodeCountPlaceholder), fmt::to_string(node_count)}});
+  return {"sh", "-c", fmt::format(R"(exec {} "$@")", launcher), "sh"};
+}
+
 /// The environment variables of one major version of Open MPI, and its daemon.
 struct MpiRuntime {
   const char* agent_variable;
@@ -160,6 +167,22 @@ Launcher detect_launcher(const VariableLookup& get_value) {
   return Launcher::kLocal;
 }
 
+std::string make_hydra_command(std::string_view program, uint32_t node_count) {
+  // Without the first option, Hydra ends all tasks once one has failed.
+  return fmt::format("{} -disable-auto-cleanup -bind-to none -genvall -ppn 1{}", program,
+                     node_count == 0 ? "" : fmt::format(" -n {}", node_count));
+}
+
+bool is_mpirun_hydra(const std::string& search_path) {
+  for (const std::string& directory : std::vector<std::string>(absl::StrSplit(search_path, ':'))) {
+    std::error_code error;
+    const auto program =
+        std::filesystem::canonical(std::filesystem::path(directory) / "mpirun", error);
+    if (!error) return program.filename() == "mpiexec.hydra";
+  }
+  return false;
+}
+
 bool permits_slurm_component(std::string_view selection) {
   if (selection.empty()) return true;
   const bool is_negated = selection.starts_with('^');
@@ -184,13 +207,15 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
   CommandLine command;
   if (options.launcher == Launcher::kSlurm) {
     command = make_srun_command(step_nodes.value_or(StepNodes{node_count}));
+  } else if (options.launcher == Launcher::kCustom) {
+    command = make_custom_command(options.launcher_command, node_count);
   } else {
     command = step_nodes ? make_mpirun_command(*step_nodes) : make_mpirun_command(node_count);
   }
   append_words(command, options.launcher_arguments);
   append_words(command, daemon);
   // Slurm ends all processes of a step, so detaching would gain nothing there.
-  if (options.launcher == Launcher::kMpi) command.emplace_back("--detach");
+  if (options.launcher != Launcher::kSlurm) command.emplace_back("--detach");
   return {command};
 }
 

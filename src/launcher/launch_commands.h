@@ -8,13 +8,27 @@
 
 namespace mayfly {
 
-enum class Launcher : uint8_t { kLocal, kMpi, kSlurm };
+enum class Launcher : uint8_t {
+  kLocal,
+  kMpi,  ///< Open MPI's mpirun.
+  kSlurm,
+  kCustom,  ///< See `LaunchOptions::launcher_command`.
+};
+
+/// In a `LaunchOptions::launcher_command`, this stands for the node count.
+inline constexpr std::string_view kNodeCountPlaceholder = "{nodes}";
 
 /// Returns the value of an environment variable, or an empty string.
 using VariableLookup = std::function<std::string(const char* name)>;
 
 /// Implements `--launcher auto`.
 Launcher detect_launcher(const VariableLookup& get_value);
+
+/// Returns the `launcher_command` for Hydra, the launcher of MPICH and its derivatives.
+std::string make_hydra_command(std::string_view program, uint32_t node_count);
+
+/// Returns whether the first `mpirun` in the directories of `search_path` is a link to Hydra.
+bool is_mpirun_hydra(const std::string& search_path);
 
 /// Returns whether `selection`, a value of Open MPI's parameter `plm`, lets mpirun use srun.
 bool permits_slurm_component(std::string_view selection);
@@ -29,8 +43,10 @@ struct StepNodes {
 struct LaunchOptions {
   Launcher launcher = Launcher::kLocal;
   ClusterSettings settings;
-  CommandLine launcher_arguments;       ///< Added to those of srun or mpirun.
+  CommandLine launcher_arguments;       ///< Added to those of the launcher.
   bool allows_unguarded_hosts = false;  ///< See launcher/unguarded_hosts.h.
+  /// Shell text that starts one task on each node from the words that follow it.
+  std::string launcher_command;
 };
 
 /// Returns the commands that start `executable` as the daemons: one for each rank with the local

@@ -129,14 +129,18 @@ class MonitorProcess {
     ASSIGN_OR_RETURN(NodeTable nodes, wait_for_verdict(tracker, deadline));
     launched_store_ = {secret, std::move(nodes)};
     // Outside a job, srun holds the allocation.
-    if (options_.launcher != Launcher::kLocal && !find_slurm_job().id.empty()) {
+    if (uses_slurm_step() && !find_slurm_job().id.empty()) {
       slurm_step_id_ = tracker.get_slurm_step_id();
     }
     return {};
   }
 
+  bool uses_slurm_step() const {
+    return options_.launcher == Launcher::kSlurm || options_.launcher == Launcher::kMpi;
+  }
+
   bool may_omit_nodes() const {
-    return options_.launcher != Launcher::kLocal && options_.settings.min_node_count != 0 &&
+    return uses_slurm_step() && options_.settings.min_node_count != 0 &&
            get_initial_node_count() != 0;
   }
 

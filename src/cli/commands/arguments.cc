@@ -21,10 +21,11 @@ constexpr uint32_t kMaxArchiveConcurrency = 1'000'000;
 
 /// The variables for a task's rank and the task count. Slurm's are last, because they also reach
 /// the tasks of another launcher inside an allocation.
-constexpr std::array<std::pair<const char*, const char*>, 4> kRankVariables = {{
+constexpr std::array<std::pair<const char*, const char*>, 5> kRankVariables = {{
     {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
     {"FLUX_TASK_RANK", "FLUX_JOB_SIZE"},
     {"PMI_RANK", "PMI_SIZE"},
+    {"PALS_RANKID", "PMI_SIZE"},
     {"SLURM_PROCID", "SLURM_NTASKS"},
 }};
 
@@ -45,8 +46,9 @@ Result<std::optional<Launcher>> parse_launcher(std::string_view text) {
   if (text == "auto") return std::nullopt;
   if (text == "slurm") return Launcher::kSlurm;
   if (text == "mpi") return Launcher::kMpi;
+  if (text == "mpich") return Launcher::kCustom;
   if (text == "local") return Launcher::kLocal;
-  return make_error(EINVAL, "'{}' is not auto, slurm, mpi or local", text);
+  return make_error(EINVAL, "'{}' is not auto, slurm, mpi, mpich or local", text);
 }
 
 Result<StagingMode> parse_staging_mode(std::string_view text) {
@@ -195,10 +197,13 @@ class ArgumentParser {
   }
 
   void add_launch_options(CLI::App& app) {
-    add_parsed_option(app, "--launcher", "auto|slurm|mpi|local", launcher_, parse_launcher,
+    add_parsed_option(app, "--launcher", "auto|slurm|mpi|mpich|local", launcher_, parse_launcher,
                       "What starts the daemons (default: auto)");
+    app.add_option("--launcher-command", arguments_.launch.launcher_command,
+                   "Shell text that starts the words after it on each node; {nodes} is --nodes")
+        ->type_name("TEXT");
     app.add_option("--launcher-arg", arguments_.launch.launcher_arguments,
-                   "One more argument for srun or mpirun; repeatable")
+                   "One more argument for the launcher; repeatable")
         ->type_name("WORD")
         ->take_all()
         ->allow_extra_args(false);
@@ -275,7 +280,8 @@ class ArgumentParser {
     DaemonOptions& daemon = arguments_.daemon;
     add_launch_options(app);
     // A script can pass the same options to `up` and `daemon`, where these have no effect.
-    for (const char* name : {"--launcher", "--launcher-arg", "--allow-unguarded-hosts"})
+    for (const char* name :
+         {"--launcher", "--launcher-command", "--launcher-arg", "--allow-unguarded-hosts"})
       app.get_option(name)->group("");
     CLI::Option* rendezvous =
         add_parsed_option(app, "--rendezvous", "HOST:PORT", daemon.rendezvous, parse_address,
@@ -349,6 +355,23 @@ class ArgumentParser {
     return fmt::format("/tmp/mayfly-{}-{}", ::geteuid(), job_id.empty() ? "default" : job_id);
   }
 
+  Status select_launcher() {
+    Launcher& launcher = arguments_.launch.launcher;
+    std::string& command = arguments_.launch.launcher_command;
+    const uint32_t node_count = get_settings().node_count;
+    launcher = launcher_.value_or(detect_launcher(get_value_));
+    if (command.empty() && launcher == Launcher::kCustom) {
+      command = make_hydra_command("mpiexec", node_count);
+    } else if (command.empty() && launcher == Launcher::kMpi &&
+               is_mpirun_hydra(get_value_("PATH"))) {
+      command = make_hydra_command("mpirun", node_count);
+    }
+    if (!command.empty()) launcher = Launcher::kCustom;
+    if (node_count != 0 || command.find(kNodeCountPlaceholder) == std::string::npos) return {};
+    return make_error(EINVAL, "--launcher-command has {}, so it needs --nodes",
+                      kNodeCountPlaceholder);
+  }
+
   Status complete_launch_options() {
     if (const std::string& rule = get_settings().failure_domain_rule;
         !rule.empty() && is_domain_name(rule)) {
@@ -357,8 +380,8 @@ class ArgumentParser {
                         "env:VARIABLE or file:PATH",
                         rule);
     }
-    const Launcher launcher = launcher_.value_or(detect_launcher(get_value_));
-    arguments_.launch.launcher = launcher;
+    RETURN_IF_ERROR(select_launcher());
+    const Launcher launcher = arguments_.launch.launcher;
     uint32_t& node_count = get_settings().node_count;
     if (node_count != 0) return {};
     if (launcher == Launcher::kLocal) node_count = kDefaultLocalNodeCount;
@@ -381,7 +404,7 @@ class ArgumentParser {
       if (!rank_) {
         ASSIGN_OR_RETURN(rank_, parse_variable(rank_name, parse_rank));
       }
-      if (node_count == 0) {
+      if (node_count == 0 && !get_value_(count_name).empty()) {
         ASSIGN_OR_RETURN(node_count, parse_variable(count_name, parse_node_count));
       }
     }

@@ -64,7 +64,8 @@ Status try_launcher(const LaunchOptions& options) {
 Finding check_launcher(const LaunchOptions& options) {
   if (options.launcher == Launcher::kLocal) return {"local: all daemons run on this host"};
   const std::string slurm_rank = get_variable("SLURM_PROCID");
-  if ((!slurm_rank.empty() && slurm_rank != "0") || !get_variable("OMPI_COMM_WORLD_RANK").empty()) {
+  if ((!slurm_rank.empty() && slurm_rank != "0") || !get_variable("OMPI_COMM_WORLD_RANK").empty() ||
+      (options.launcher == Launcher::kCustom && !get_variable("PMI_RANK").empty())) {
     return {"not tried from this task of a launcher"};
   }
   const bool is_slurm = options.launcher == Launcher::kSlurm;
@@ -72,17 +73,20 @@ Finding check_launcher(const LaunchOptions& options) {
     return {"srun was not tried, because it would submit a job", Severity::kWarning,
             "run mayfly doctor inside sbatch or salloc"};
   }
+  const bool is_custom = options.launcher == Launcher::kCustom;
+  const std::string name = is_custom ? fmt::format("'{}'", options.launcher_command) : "mpirun";
+  const std::string requirement = is_custom ? "the program of " + name : "Open MPI's mpirun";
   if (const Status status = try_launcher(options); !status) {
     return make_failure(
         status.get_error(),
         fmt::format(
             "put {} on PATH, check --nodes and each --launcher-arg, and install mayfly at the "
             "same path on all nodes",
-            is_slurm ? "an srun that has --overlap" : "Open MPI's mpirun"));
+            is_slurm ? "an srun that has --overlap" : requirement));
   }
   return {is_slurm
               ? "srun starts the daemons; submit with 'sbatch --no-kill' to survive node failures"
-              : "mpirun starts the daemons"};
+              : name + " starts the daemons"};
 }
 
 Finding check_network(const LaunchOptions& options) {
