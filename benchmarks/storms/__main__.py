@@ -14,6 +14,7 @@ from .application_load import PATTERNS
 from .bring_up import run_bring_up_storm
 from .create import CreateOptions, run_create_storm
 from .hosts import Hosts
+from .main_job import MainJobOptions, run_main_job
 from .node_death import NodeDeathOptions, run_node_death
 from .raw_tcp import measure_raw_tcp
 from .reprotection import ReprotectionOptions, run_reprotection
@@ -30,8 +31,8 @@ def parse_address(text: str) -> tuple[str, int]:
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.storms", description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("storm",
-                        choices=["bring-up", "create", "node-death", "raw-tcp", "reprotection"])
+    parser.add_argument("storm", choices=["bring-up", "create", "main-job", "node-death",
+                                          "raw-tcp", "reprotection"])
     parser.add_argument("--nodes", type=int, required=True)
     parser.add_argument("--repeats", type=int, default=1, help="runs, each with a new store")
     parser.add_argument("--launcher", choices=["local", "mpi"], default="local",
@@ -39,12 +40,12 @@ def create_parser() -> argparse.ArgumentParser:
 
     group = parser.add_argument_group("separate machines: start the command once on each")
     group.add_argument("--coordinator", type=parse_address, metavar="HOST:PORT",
-                       help="address of host 0; the next three ports are used too")
+                       help="address of host 0; the next four ports are used too")
     group.add_argument("--hosts", type=int, default=1, help="machines that share --nodes")
     group.add_argument("--host-index", type=int, default=0, help="from 0 to --hosts minus 1")
     group.add_argument("--secret-file", type=Path, help="for `mayfly daemon`")
 
-    group = parser.add_argument_group("create, raw-tcp and reprotection")
+    group = parser.add_argument_group("create, main-job, raw-tcp and reprotection")
     group.add_argument("--processes", type=int, default=64, help="of each node")
     group.add_argument("--suites", default="small,empty,makedirs,checkpoint,large",
                        help="of `mayfly-bench operations`, in order")
@@ -53,6 +54,12 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--large-size", default="8MiB", help="of each process's file")
     group.add_argument("--no-preload", action="store_true", help="use FUSE alone")
     group.add_argument("--raw-seconds", type=float, default=5.0, help="for each message size")
+
+    group = parser.add_argument_group("main-job")
+    group.add_argument("--projections", type=int, default=64, help="of each node")
+    group.add_argument("--projection-size", default="3750000", help="the mean")
+    group.add_argument("--slab-reads", type=int, default=512, help="of each process")
+    group.add_argument("--checkpoint-size", default="1MB", help="of each process")
 
     group = parser.add_argument_group("node-death and reprotection")
     group.add_argument("--victim", type=int, default=0, help="a rank; 0 is the consensus leader")
@@ -100,6 +107,10 @@ def run_storm(hosts: Hosts, arguments: argparse.Namespace, store_arguments: list
         run_create_storm(hosts, store, CreateOptions(
             arguments.suites.split(","), arguments.processes, arguments.empty_files,
             arguments.shared_records, arguments.large_size, not arguments.no_preload))
+    elif arguments.storm == "main-job":
+        run_main_job(hosts, store, MainJobOptions(
+            arguments.processes, arguments.projections, arguments.projection_size,
+            arguments.slab_reads, arguments.checkpoint_size, not arguments.no_preload))
     elif arguments.storm == "node-death":
         run_node_death(hosts, store, NodeDeathOptions(
             arguments.victim, arguments.fill, arguments.steady_seconds, arguments.clock_skew,

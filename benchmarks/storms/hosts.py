@@ -16,6 +16,7 @@ CONNECT_RETRY_SECONDS = 0.25
 RENDEZVOUS_PORT_OFFSET = 1
 BENCH_PORT_OFFSET = 2
 RAW_TCP_PORT_OFFSET = 3
+ARCHIVE_PORT_OFFSET = 4
 
 
 def send_value(stream: BufferedRWPair, value: Any) -> None:

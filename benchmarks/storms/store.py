@@ -26,6 +26,7 @@ class StoreOptions:
     launcher: str  # On one host.
     secret_file: Path | None  # On several hosts.
     arguments: Sequence[str]  # For `mayfly up` or `mayfly daemon`.
+    rendezvous_port_offset: int = RENDEZVOUS_PORT_OFFSET
 
 
 class Store:
@@ -58,7 +59,7 @@ class Store:
         rendezvous_host = self.hosts.all_gather(self.hosts.local_address)[self.get_host_index(0)]
         start_time = time.time()
         if self.hosts.count == 1:
-            self._run_command("up", f"--launcher={self._options.launcher}", *arguments)
+            self.run_command("up", f"--launcher={self._options.launcher}", *arguments)
         else:
             self._start_supervisors(rendezvous_host, arguments)
         start_times, ready_times = zip(*self.hosts.all_gather((start_time, time.time())))
@@ -69,7 +70,7 @@ class Store:
         self.hosts.wait_for_all()
         start_time = time.time()
         if self.hosts.index == 0:
-            self._run_command("down")
+            self.run_command("down")
         wait_until(self._is_gone, f"teardown has left nothing of the store in {self.directory}")
         start_times, end_times = zip(*self.hosts.all_gather((start_time, time.time())))
         return float(max(end_times) - start_times[0])
@@ -83,7 +84,7 @@ class Store:
             # A dead mount stays while other hosts run. Without the table, `down` spares them.
             (self.directory / "state/store.nodes").unlink(missing_ok=True)
         if (self.directory / "state").exists():
-            self._run_command("down")
+            self.run_command("down")
 
     def get_status(self) -> Any:
         result = subprocess.run([EXECUTABLE, "status", "--json", self._state_option],
@@ -95,12 +96,12 @@ class Store:
         if self.hosts.index == 0 and (count := self.get_status()["evictions"]) != expected_count:
             raise StormFailure(f"the store has had {count} evictions, expected {expected_count}")
 
-    def _run_command(self, *arguments: str) -> None:
+    def run_command(self, *arguments: str) -> None:
         subprocess.run([EXECUTABLE, *arguments, self._state_option], check=True,
                        stdout=subprocess.DEVNULL, timeout=TIMEOUT_SECONDS)
 
     def _start_supervisors(self, rendezvous_host: str, arguments: Sequence[str]) -> None:
-        port = self.hosts.coordinator[1] + RENDEZVOUS_PORT_OFFSET
+        port = self.hosts.coordinator[1] + self._options.rendezvous_port_offset
         for rank in self.local_ranks:
             self._supervisors.append(subprocess.Popen(
                 [EXECUTABLE, "daemon", self._state_option, f"--rank={rank}",

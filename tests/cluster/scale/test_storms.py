@@ -37,6 +37,16 @@ def test_create_storm(interface_option):
     assert measurements["requests-total"]["max_over_mean"] <= 1.5
 
 
+def test_main_job_with_one_command_for_each_node(tmp_path):
+    (tmp_path / "secret").write_text(secrets.token_hex())
+    hosts = [start_storm(f"main-job --nodes 3 --hosts 3 --host-index {index} --processes 2 "
+                         "--projections 8 --projection-size 200kB --slab-reads 50 "
+                         f"--coordinator 127.0.0.1:23020 --secret-file {tmp_path}/secret",
+                         "--memory=256M", "--disk=0") for index in range(3)]
+    measurements = [read_measurements(host) for host in hosts][0]
+    assert {"stage-in", "read-slabs", "stage-out", "read-results"} <= measurements.keys()
+
+
 def test_node_death_with_one_command_for_each_node(tmp_path):
     (tmp_path / "secret").write_text(secrets.token_hex())
     hosts = [start_storm(f"node-death --nodes 5 --hosts 5 --host-index {index} "

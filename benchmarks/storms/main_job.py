@@ -1,0 +1,78 @@
+"""The whole main job, with its staging, on machines that share no file system.
+
+A second store with a daemon on each machine is their archive.
+"""
+
+import dataclasses
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from .bench_runs import get_worker_arguments, report_request_balance, run_bench
+from .hosts import ARCHIVE_PORT_OFFSET, Hosts
+from .report import report_measurement
+from .store import Store, StoreOptions, start_store
+
+ARCHIVE_PROCESSES_PER_HOST = 4
+
+
+@dataclass(frozen=True)
+class MainJobOptions:
+    processes_per_node: int
+    projections_per_node: int
+    projection_size: str
+    slab_read_count: int  # Of each process.
+    checkpoint_size: str  # Of each process.
+    uses_preload: bool
+
+
+@contextmanager
+def open_archive(hosts: Hosts, store_options: StoreOptions) -> Iterator[Path]:
+    """Collective. Yields an empty directory that has the same path and contents on all hosts."""
+    with tempfile.TemporaryDirectory(prefix="mayfly-archive-") as directory:
+        if hosts.count == 1:
+            yield Path(directory)
+            return
+        # Hosts on one machine share host 0's mount.
+        path = Path(hosts.all_gather(directory)[0]) / "mnt"
+        mount = Path(directory) / "mnt" if path.parent.exists() else path
+        hosts.wait_for_all()
+        options = dataclasses.replace(store_options, node_count=hosts.count,
+                                      arguments=[*store_options.arguments, f"--mount={mount}"],
+                                      rendezvous_port_offset=ARCHIVE_PORT_OFFSET)
+        with start_store(hosts, options) as archive:
+            yield path
+            archive.tear_down()
+
+
+def run_staging_command(store: Store, name: str, source: str, destination: str) -> None:
+    """Collective."""
+    with report_request_balance(store, name):
+        start_time = time.monotonic()
+        if store.hosts.index == 0:
+            store.run_command(name, source, destination)
+        report_measurement(store.hosts, name, seconds=time.monotonic() - start_time)
+
+
+def run_main_job(hosts: Hosts, store_options: StoreOptions, options: MainJobOptions) -> None:
+    dataset = [f"--projections={options.projections_per_node * store_options.node_count}",
+               f"--projection-size={options.projection_size}"]
+    archive_arguments = [*dataset, f"--processes={ARCHIVE_PROCESSES_PER_HOST}"]
+    with open_archive(hosts, store_options) as archive:
+        run_bench(hosts, ["generate", str(archive), *archive_arguments], uses_preload=False)
+        with start_store(hosts, store_options) as store:
+            report_measurement(hosts, "bring-up", nodes=store.node_count,
+                               ready_seconds=store.ready_seconds)
+            run_staging_command(store, "stage-in", f"{archive}/raw", "/raw")
+            with report_request_balance(store, "workers"):
+                run_bench(hosts, ["run", *get_worker_arguments(store, options.processes_per_node),
+                                  *dataset, f"--slab-reads={options.slab_read_count}",
+                                  f"--checkpoint-size={options.checkpoint_size}"],
+                          options.uses_preload)
+            run_staging_command(store, "stage-out", "/results", f"{archive}/results")
+            store.check_eviction_count(0)
+            report_measurement(hosts, "teardown", seconds=store.tear_down())
+        run_bench(hosts, ["check", str(archive), *archive_arguments], uses_preload=False)
