@@ -28,3 +28,15 @@ they were not timed separately.
 | After | 326, 322, 339 |
 
 By the code, a small spread directory on 1,000 nodes now takes about 16 round trips in sequence. That was not measured.
+
+## Attributes for the lookups that follow
+
+| Option | Outcome |
+|---|---|
+| Every listing brings delegations | Not built. A `glob` on 256 nodes would make each later change of each file recall 256 nodes |
+| A flag in `ListShards`, set after recent lookups | Not built. It would repeat the granting code of `LookUp`, and could not serve a page that is already cached |
+| **Batched lookups of the next listed names,** after two misses in the listing's order | Chosen. The window grows from 32 to 512. Each window also earns a credit of 16 times its size, with which later listings fetch at once |
+
+A walk of 100 entries misses 3 times in its first directory, and not at all in the next (`attribute_readahead_test.cc`). The credit is finite
+because the daemon cannot see hits in the mirror. In the first version directories counted as misses too, and
+`find -type f` then fetched 60 files that it never looked up; an existing limit on its requests caught that.

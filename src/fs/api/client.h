@@ -9,6 +9,7 @@
 #include "fs/io/transfer_memory.h"
 #include "fs/locks/lock_deadlocks.h"
 #include "fs/locks/survivor_locks.h"
+#include "fs/namespace/attribute_readahead.h"
 #include "metadata/locks/lock_queues.h"
 #include "replication/requests/request_coalescer.h"
 #include "replication/requests/shard_client.h"
@@ -35,6 +36,7 @@ struct Client {
   RequestCoalescer coalescer{node};
   ClientMemory client_memory{node, ledger};
   ListingCache listings{node, client_memory};
+  AttributeReadahead attribute_readahead{*this};
   const Importer* importer = nullptr;  ///< Is set, with its source, before any import begins.
   ArrivedChunks arrived_chunks;
   ImportPrefetcher import_prefetcher;

@@ -21,12 +21,13 @@ struct ListingRange {
 };
 
 /// The position of a listing. It holds no entries, so its size does not depend on the directory. A
-/// new cursor has at most the first three fields set.
+/// new cursor has at most the first four fields set.
 struct DirectoryCursor {
   FileId directory;
   /// Makes consecutive entries come from many nodes, at the cost of more messages.
   bool interleaves_nodes = false;
-  size_t max_bytes = SIZE_MAX;  ///< Bounds the result of a call, which has at least one entry.
+  size_t max_bytes = SIZE_MAX;   ///< Bounds the result of a call, which has at least one entry.
+  bool is_from_program = false;  ///< See `AttributeReadahead`.
   bool has_started = false;
   bool is_within_page = false;
   /// Is set once a page was evicted before its end, and then doubles with each finished page.

@@ -222,6 +222,9 @@ Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, Directory
     start_readahead(client, cursor, range.next_group, std::min(range_count, kMaxReadaheadRanges),
                     scope);
     entries = take_entries(cursor, *page, range.next_group);
+    if (cursor.is_from_program && !entries.empty()) {
+      client.attribute_readahead.record_listing(cursor.directory, page, entries);
+    }
   }
   co_return entries;
 }

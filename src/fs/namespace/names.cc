@@ -121,6 +121,7 @@ Task<Status> begin_creation(Client& client, const EntryName& name, EntryConditio
 
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope) {
+  client.attribute_readahead.record_lookup(name);
   if (purpose == LookUpPurpose::kReading && !client.cache.find_name(name))
     return look_up_with_first_block(client, name, scope);
   return look_up_with_contents(client, name, purpose, nullptr, scope);

@@ -40,7 +40,7 @@ Task<Result<ListingReply>> DirectoryStream::read_entries(uint64_t offset, size_t
 std::vector<DirectoryEntry> DirectoryStream::restart_listing(
     uint64_t offset, absl::flat_hash_set<uint64_t> omitted_names) {
   const FileId directory = get_directory();
-  cursor_ = {directory};
+  cursor_ = {.directory = directory, .is_from_program = true};
   first_offset_ = offset;
   omitted_names_ = std::move(omitted_names);
   std::vector<DirectoryEntry> entries = {{".", directory, FileType::kDirectory},
