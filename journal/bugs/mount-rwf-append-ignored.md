@@ -8,7 +8,7 @@ State: fixed
   `IOCB_APPEND`. The request equals that of a `pwrite` at the kernel's size.
 - **Fix:** A write that may be at the kernel's size is [stored only into a hole](../conditional-writes.md). After a
   refusal the daemon reads `/proc`. If that shows nothing, it raises the kernel's size and gives `EINTR`, and the repeated
-  call is right. A hidden `RWF_NOAPPEND` gives `EOPNOTSUPP`. [Some cases remain](mount-rwf-append-misplaced.md).
+  call is right. A hidden `RWF_NOAPPEND` gives `EOPNOTSUPP`. [Some cases remain](mount-hidden-rwf-append-misplaced.md).
 - **Test:** `tests/cluster/page_cache/test_write_calls.py`, and `test_hidden_rwf_*` and `test_hidden_write_fails_*` in
   `test_hidden_calls.py` beside it.
 - **Cost:** A hidden `pwrite` at its kernel's size, over bytes that another node has not closed, gives `EINTR` once.

@@ -1,21 +1,25 @@
 # Without the preload library, `RWF_APPEND` can write into a hole, and `RWF_NOAPPEND` at the old end appends
 
-State: open
+State: fixed
 
 - **Found by:** reasoning about [the fix](mount-rwf-append-ignored.md) (a model).
-- **Symptom:** Another node has written beyond a hole and has not closed the file. `RWF_APPEND` then writes into that hole,
-  and `RWF_NOAPPEND` exactly at the kernel's outdated size appends. Neither overwrites anything, but both were right while
-  every write was inspected. Where `/proc` hides the call, `RWF_APPEND` also leaves a hole after another node's truncate,
-  and still overwrites with `--write-behind`, or if the daemon raises the kernel's size before the request has arrived.
-  A truncate between two requests of a split append, or an eviction after which the daemon raises the kernel's size, can
-  tear it without an error if the call is hidden or its rest equals its first bytes.
-- **Cause:** These requests equal those of plain writes, which every rank of a shared checkpoint sends.
-- **Fix:** Partial. The call is inspected in two rare states: the file has no other writer and is longer than the kernel's
-  size, as after another node's `truncate` (once for each size); or the descriptor has already overwritten with `RWF_NOAPPEND`.
-- **Failed attempts:** No rare state covers the rest, not even with one inspection for each descriptor. In
-  `test_plain_reads_and_writes_are_not_inspected`, the first write to `slabs` has the request and the state of the first test below,
-  and each append to `log` has those of the misplaced `RWF_NOAPPEND`.
-- **Test:** `test_rwf_append_follows_an_unclosed_write_after_a_hole` and `test_rwf_noappend_overwrites_at_the_kernels_size` in
-  `tests/cluster/semantics/test_fuse_limits.py`, and `test_hidden_rwf_append_follows_another_nodes_truncate` in
-  `tests/cluster/page_cache/test_hidden_calls.py`, are expected failures. The hidden overwrites have no test.
-- **Evidence:** Linux 6.12, `fs/fuse/file.c`, `fuse_write_flags`; `generic_write_checks` reads the size without a request.
+- **Symptom:** Another node had written beyond a hole and had not closed the file. `RWF_APPEND` then wrote into that hole,
+  and `RWF_NOAPPEND` exactly at the kernel's outdated size appended. Both were right while every write was inspected.
+  A hidden `RWF_APPEND` left a hole after another node's truncate. A truncate or an eviction between two requests of a
+  split append tore it without an error if the call was hidden or its rest equalled its first bytes.
+- **Cause:** These requests equal those of plain writes. The daemon also changes the kernel's size during a call, which hid
+  whether the call had returned.
+- **Fix:** The flags matter only at the kernel's size of a file that may have another size: it has a second writing node, or
+  its known size differs. Exactly those requests are inspected, by one read of `/proc/TID/syscall`; the descriptor and the
+  buffers are read only if the call has a flag. A hidden write beyond a truncated end gives `EINTR` once. A misplaced append fails
+  with `EIO` unless the previous call is proven to have returned: the daemon measures the kernel's size inside each of its own
+  loads, which the kernel ignores if a write returns meanwhile. [Hidden calls keep a part of it](mount-hidden-rwf-append-misplaced.md).
+- **Cost:** None for a file with one writing node, or for a write at another offset. Unpreloaded sequential writers of a shared
+  file pay the read, and from Linux 6.9 so do appenders beside another writing node. Under continuous hidden appends and a truncate every
+  5 ms, 1 of 19,938 misplaced appends got a needless `EIO`.
+- **Failed attempts:** Rarer states (one inspection for each descriptor or size) miss a flag that follows a plain write. Failing
+  every hidden append after any change of the kernel's size, even with a measurement at the request's arrival, gave a needless `EIO` for
+  6 of 49. A size that no program writes at would mark every append, but each `stat` replaces it.
+- **Test:** `test_rwf_*` and `test_split_append_*` in `tests/cluster/page_cache/test_write_calls.py`, their hidden forms in
+  `test_hidden_calls.py`, and `tests/cluster/scale/test_inspection_counts.py`.
+- **Evidence:** Linux 6.12, `fs/fuse/file.c`, `fuse_write_flags` and `fuse_write_update_attr`.

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from support.appends import SIZE_CHANGES, check_appends_during_truncates, check_interrupted_append
 from support.client import Client
 from support.posix import (CACHE_MODES, KERNEL_VERSION, MIB, RWF_NOAPPEND, make_unreadable,
                            map_beyond_end, map_file, open_descriptor, run_in_parallel,
@@ -122,6 +123,26 @@ def test_hidden_rwf_append_follows_an_unclosed_append(paths, write_unclosed):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request lacks the call's flags")
+def test_hidden_rwf_append_follows_an_unclosed_write_after_a_hole(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        with open_descriptor(paths[1], os.O_WRONLY) as remote:
+            os.pwrite(remote, b"first,", 9)
+            os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == bytes(9) + b"first,second"
+
+
+def test_hidden_appends_succeed_during_another_nodes_truncates(paths):
+    # If one truncate's update gives the kernel the end of an append, and another truncate precedes
+    # the next append, that one may be the rest of a call, and fails.
+    check_appends_during_truncates(paths, min_append_count=3)
+
+
+@pytest.mark.parametrize("change", SIZE_CHANGES)
+def test_hidden_split_append_is_short_after_a_change_between_its_requests(paths, start_store,
+                                                                          change):
+    check_interrupted_append(paths, start_store(), change, last_byte=b"z")
+
+
 def test_hidden_rwf_append_follows_another_nodes_truncate(paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
         os.write(writer, b"header,")

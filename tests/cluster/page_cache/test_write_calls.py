@@ -6,15 +6,15 @@ import fcntl
 import mmap
 import multiprocessing
 import os
-import signal
 import time
 
 import pytest
 
+from support.appends import SIZE_CHANGES, check_appends_during_truncates, check_interrupted_append
 from support.client import Client
 from support.posix import (KERNEL_VERSION, MIB, RWF_NOAPPEND, expect_errno, make_unreadable,
-                           map_file, open_descriptor, repeat_in_background, run_in_parallel,
-                           run_io_uring_operation, transfer_asynchronously, transfer_with_io_uring)
+                           map_file, open_descriptor, run_in_parallel, run_io_uring_operation,
+                           transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -70,51 +70,35 @@ def test_rwf_append_follows_another_nodes_truncate(paths, header, size):
     assert paths[2].read_bytes() == header.ljust(size, b"\0")[:size] + b"second"
 
 
+@pytest.mark.parametrize("header", [b"", b"header"])
+@pytest.mark.parametrize("remote_offset", [9, 9 * MIB])
+def test_rwf_append_follows_an_unclosed_write_after_a_hole(paths, header, remote_offset):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        with open_descriptor(paths[1], os.O_WRONLY) as remote:
+            os.pwrite(remote, b"first,", remote_offset)
+            os.write(writer, header)
+            os.pwritev(writer, [b"2"], 0, os.RWF_APPEND)
+    is_intact = paths[2].read_bytes() == header.ljust(remote_offset, b"\0") + b"first,2"
+    assert is_intact
+
+
+def test_rwf_append_follows_a_write_into_the_hole_of_another_nodes_truncate(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        os.truncate(paths[1], 20)
+        os.write(writer, b"header,")
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"header,".ljust(20, b"\0") + b"second"
+
+
 def test_appends_succeed_during_another_nodes_truncates(paths):
-    record = b"a" * 999 + b"\n"
-
-    def append_record():
-        assert os.write(writer, record) == len(record)
-
-    # Only a node with a readable descriptor gets the size of each truncate.
-    with open_descriptor(paths[0], os.O_RDWR | os.O_APPEND | os.O_CREAT) as writer:
-        with repeat_in_background(append_record):
-            for _ in range(100):
-                time.sleep(0.005)
-                os.truncate(paths[1], 0)
-    assert paths[2].read_bytes().replace(record, b"") == b""
+    check_appends_during_truncates(paths)
 
 
-@pytest.mark.parametrize("change", ["write", "truncate"])
-def test_split_append_is_short_after_a_change_between_its_requests(paths, start_store, change):
-    """The second request waits for a page fault, until another node has changed the size."""
-    first_part = b"a" * 256
-
-    def append_buffers():
-        writer = os.open(paths[0], os.O_RDWR | os.O_APPEND)
-        count = os.writev(writer, [b"a"] * len(first_part) + [mapping])
-        os._exit(count - len(first_part))
-
-    buffer_store = start_store()
-    (buffer_store.mounts[1] / "buffer").write_bytes(b"z")
-    paths[0].touch()
-    # `resume_node` starts a process, which would close the mapping's descriptor on the paused node.
-    daemon_id = buffer_store.get_node(0)["pid"]
-    appender = multiprocessing.get_context("fork").Process(target=append_buffers)
-    with map_file(buffer_store.mounts[0] / "buffer", mmap.ACCESS_READ) as mapping:
-        buffer_store.pause_node(0)
-        try:
-            appender.start()
-            wait_until(lambda: paths[2].stat().st_size == len(first_part))
-            with open_descriptor(paths[1], os.O_WRONLY) as remote:
-                if change == "write":
-                    os.pwrite(remote, b"remote", len(first_part))
-                else:
-                    os.ftruncate(remote, 0)
-        finally:
-            os.kill(daemon_id, signal.SIGCONT)
-        appender.join()
-    assert appender.exitcode == 0
+@pytest.mark.parametrize("last_byte", [b"z", b"a"], ids=["distinct", "repeated"])
+@pytest.mark.parametrize("change", SIZE_CHANGES)
+def test_split_append_is_short_after_a_change_between_its_requests(paths, start_store, change,
+                                                                   last_byte):
+    check_interrupted_append(paths, start_store(), change, last_byte)
 
 
 def test_concurrent_appends_with_and_without_the_flag_are_all_kept(paths):
@@ -147,6 +131,25 @@ def test_rwf_noappend_overwrites(paths):
         os.write(writer, b"!")
         os.pwritev(writer, [b"N"], 0, RWF_NOAPPEND)
     assert paths[1].read_bytes() == b"New!"
+
+
+@needs_rwf_noappend
+def test_rwf_noappend_overwrites_at_the_kernels_size(paths, write_unclosed):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        write_unclosed(paths[1], b"first,second", "ab")
+        os.pwritev(writer, [b"FIRST"], 0, RWF_NOAPPEND)
+    assert paths[2].read_bytes() == b"FIRST,second"
+
+
+@needs_rwf_noappend
+@pytest.mark.parametrize("size", [2, 20], ids=["shortened", "extended"])
+def test_rwf_noappend_keeps_its_offset_after_another_nodes_truncate(paths, size):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        os.write(writer, b"header,")
+        os.truncate(paths[1], size)
+        os.pwritev(writer, [b"second"], len(b"header,"), RWF_NOAPPEND)
+    expected = b"header,"[:size].ljust(7, b"\0") + b"second"
+    assert paths[2].read_bytes() == expected.ljust(size, b"\0")
 
 
 @needs_rwf_noappend

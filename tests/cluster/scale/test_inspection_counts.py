@@ -1,4 +1,4 @@
-"""Plain reads and writes make the daemon inspect no process."""
+"""The daemon inspects only writes at the kernel's size of a file that may have another size."""
 
 import contextlib
 import os
@@ -35,6 +35,17 @@ def record_inspections(process_id, log_path):
               and '/status"' not in line and '/statm"' not in line]
 
 
+def test_sequential_writes_into_a_presized_file_are_not_inspected(start_store, tmp_path):
+    store = start_store()
+    local, remote = (mount / "file" for mount in store.mounts[:2])
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as writer:
+        os.truncate(remote, MIB)
+        with record_inspections(store.get_node(0)["pid"], tmp_path / "calls") as calls:
+            for _ in range(500):
+                os.write(writer, bytes(1000))
+    assert len(calls) < 250
+
+
 @pytest.mark.parametrize("mode", CACHE_MODES)
 def test_plain_reads_and_writes_are_not_inspected(start_store, tmp_path, mode):
     store = start_store(environment=CACHE_MODES[mode])
@@ -47,7 +58,7 @@ def test_plain_reads_and_writes_are_not_inspected(start_store, tmp_path, mode):
 
         reader = open_file(local / "old", os.O_RDONLY)
         new, old = open_file(local / "new", os.O_RDWR), open_file(local / "old", os.O_WRONLY)
-        logs = [open_file(mount / "log", os.O_WRONLY | os.O_APPEND) for mount in (local, remote)]
+        log = open_file(local / "log", os.O_WRONLY | os.O_APPEND)
         slabs = [open_file(mount / "slabs", os.O_WRONLY) for mount in (local, remote)]
         daemon_id = store.get_node(0)["pid"]
         with record_inspections(daemon_id, tmp_path / "plain") as calls:
@@ -57,12 +68,15 @@ def test_plain_reads_and_writes_are_not_inspected(start_store, tmp_path, mode):
                 os.pread(new, length, 0)
                 os.pwrite(old, b"update", index * 1000)
                 os.pread(reader, length, 0)
+                os.writev(log, [bytes(length), b"\n"])
                 for rank in (1, 0):
-                    os.writev(logs[rank], [bytes(length), b"\n"])
-                    os.pwrite(slabs[rank], bytes(1000), (2 * index + rank) * 1000)
+                    os.pwrite(slabs[rank], bytes(1000), (2 * index + rank + 1) * 1000)
         assert calls == []
 
+        remote_log = open_file(remote / "log", os.O_WRONLY | os.O_APPEND)
         with record_inspections(daemon_id, tmp_path / "ambiguous") as calls:
-            os.pwritev(slabs[1], [b"remote"], 0, os.RWF_APPEND)
-            os.pwritev(slabs[0], [b"local"], 0, os.RWF_APPEND)
-        assert calls
+            os.write(remote_log, b"remote")
+            os.write(log, b"local")
+            os.pwrite(slabs[0], b"beyond the kernel's size", 26000)
+            os.pwrite(slabs[0], b"at the kernel's size", 26000 + len(b"beyond the kernel's size"))
+        assert calls and all(f'"/proc/{os.getpid()}/syscall"' in call for call in calls)

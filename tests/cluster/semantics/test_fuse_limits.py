@@ -8,8 +8,7 @@ import struct
 import pytest
 
 from support.client import write_file
-from support.posix import (KERNEL_VERSION, MIB, RWF_NOAPPEND, map_file, open_descriptor,
-                           transfer_asynchronously)
+from support.posix import MIB, map_file, open_descriptor, transfer_asynchronously
 from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -24,24 +23,6 @@ def has_succeeded(function, *arguments):
         function(*arguments)
         return True
     return False
-
-
-@expect_failure("the request equals that of a pwrite into the hole")
-def test_rwf_append_follows_an_unclosed_write_after_a_hole(paths):
-    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
-        with open_descriptor(paths[1], os.O_WRONLY) as remote:
-            os.pwrite(remote, b"first,", 9)
-            os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
-    assert paths[2].read_bytes() == bytes(9) + b"first,second"
-
-
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
-@expect_failure("the request equals that of an append")
-def test_rwf_noappend_overwrites_at_the_kernels_size(paths, write_unclosed):
-    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
-        write_unclosed(paths[1], b"first,second", "ab")
-        os.pwritev(writer, [b"FIRST"], 0, RWF_NOAPPEND)
-    assert paths[2].read_bytes() == b"FIRST,second"
 
 
 @expect_failure("a writeback does not tell which bytes were stored")

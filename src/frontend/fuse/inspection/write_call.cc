@@ -1,7 +1,9 @@
 #include "frontend/fuse/inspection/write_call.h"
 
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -22,17 +24,26 @@ Task<Result<Value>> run_inspection(CallerInspector& inspector, Query query) {
   co_return Error{EINTR};
 }
 
-std::optional<WriteCall> read_write_call(pid_t thread, FileId file) {
+std::optional<SystemCall> wait_for_write_system_call(pid_t thread) {
   constexpr std::array<long, 5> kNumbers = {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev,
                                             SYS_pwritev2};
-  const std::optional<SystemCall> system_call = wait_for_system_call(thread);
-  if (!system_call || std::ranges::count(kNumbers, system_call->number) == 0) return std::nullopt;
+  const std::optional<SystemCall> call = wait_for_system_call(thread);
+  return call && std::ranges::count(kNumbers, call->number) > 0 ? call : std::nullopt;
+}
+
+int get_append_flags(const SystemCall& call) {
+  if (call.number != SYS_pwritev2) return 0;
+  return static_cast<int>(call.arguments[5]) & (RWF_APPEND | kNoAppendFlag);
+}
+
+std::optional<WriteCall> read_write_call(pid_t thread, FileId file) {
+  const std::optional<SystemCall> system_call = wait_for_write_system_call(thread);
+  if (!system_call) return std::nullopt;
   std::optional<TransferCall> transfer = decode_transfer_call(thread, *system_call);
   if (!transfer || !is_descriptor_of(thread, transfer->descriptor, file)) return std::nullopt;
   WriteCall call{*std::move(transfer), *system_call};
   for (const AddressRange& buffer : call.buffers) call.length += buffer.length;
-  if (system_call->number == SYS_pwritev2)
-    call.flags = static_cast<int>(system_call->arguments[5]) & (RWF_APPEND | kNoAppendFlag);
+  call.flags = get_append_flags(*system_call);
   return call;
 }
 
@@ -41,6 +52,27 @@ std::optional<WriteCall> read_write_call(pid_t thread, FileId file) {
 Task<Result<std::optional<WriteCall>>> find_write_call(CallerInspector& inspector, pid_t thread,
                                                        FileId file) {
   return run_inspection(inspector, [thread, file] { return read_write_call(thread, file); });
+}
+
+Task<Result<std::optional<int>>> find_write_flags(CallerInspector& inspector, pid_t thread) {
+  return run_inspection(inspector, [thread] {
+    const std::optional<SystemCall> call = wait_for_write_system_call(thread);
+    return call ? std::optional(get_append_flags(*call)) : std::nullopt;
+  });
+}
+
+bool is_no_append_flag_supported() {
+  static const bool is_supported = [] {
+    const int descriptor = ::memfd_create("probe", MFD_CLOEXEC);
+    char byte = 0;
+    const iovec buffer = {&byte, 1};
+    // Any other error, as of an invalid descriptor, only causes needless inspections.
+    const bool is_refused =
+        ::pwritev2(descriptor, &buffer, 1, 0, kNoAppendFlag) < 0 && errno == EOPNOTSUPP;
+    if (descriptor >= 0) ::close(descriptor);
+    return !is_refused;
+  }();
+  return is_supported;
 }
 
 Task<Result<std::vector<std::byte>>> read_call_bytes(CallerInspector& inspector, pid_t thread,

@@ -20,6 +20,13 @@ struct WriteCall : TransferCall {
 Task<Result<std::optional<WriteCall>>> find_write_call(CallerInspector& inspector, pid_t thread,
                                                        FileId file);
 
+/// Returns `WriteCall::flags` of the call that `thread` is in, if /proc shows one of the `write`
+/// family. It reads a single file, and checks neither the descriptor nor the buffers.
+Task<Result<std::optional<int>>> find_write_flags(CallerInspector& inspector, pid_t thread);
+
+/// Returns whether the kernel accepts RWF_NOAPPEND, which distributions may have backported.
+bool is_no_append_flag_supported();
+
 /// Returns `length` bytes of `call` from `index` on, or fewer if they cannot be read.
 Task<Result<std::vector<std::byte>>> read_call_bytes(CallerInspector& inspector, pid_t thread,
                                                      const WriteCall& call, uint64_t index,

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +11,21 @@
 #include "base/ids.h"
 
 namespace mayfly {
+
+/// The last request of a call that may append further ones. The kernel raises its size to `end`
+/// only when the call returns, so that size proves the return, unless the server has given it.
+struct OpenAppend {
+  uint64_t end = 0;
+  bool is_end_announced = false;
+  bool has_returned = false;
+  std::function<void()> on_end_announced;
+
+  void record_kernel_size(uint64_t size) { has_returned |= size == end && !is_end_announced; }
+
+  void record_announcement(uint64_t size) {
+    if (size == end && !has_returned && !std::exchange(is_end_announced, true)) on_end_announced();
+  }
+};
 
 /// What is known of the kernel's size of a file without a measurement.
 struct KernelSize {
@@ -19,6 +36,7 @@ struct KernelSize {
   /// beginnings and the ends of such changes.
   uint64_t serial = 0;
   size_t pending_change_count = 0;
+  std::optional<OpenAppend> append;
 
   bool is_unchanged_since(uint64_t earlier_serial) const {
     return serial == earlier_serial && pending_change_count == 0;
@@ -42,10 +60,12 @@ class KernelSizes {
 
     /// These precede the kernel's adoption of `size`.
     void announce_size(uint64_t size) {
+      if (size_->append) size_->append->record_announcement(size);
       size_->minimum = std::min(size_->minimum, size);
       if (size != size_->expected || !size_->is_confirmed) mark_pending();
     }
     void announce_minimum(uint64_t size) {
+      if (size_->append) size_->append->record_announcement(size);
       if (size > size_->minimum) mark_pending();
     }
 

@@ -251,22 +251,39 @@ Task<Result<KernelAttributes>> PrivateFiles::load_attributes(FileId file,
       co_await (is_for_pending_read ? pending_read_slots_ : page_lock_slots_).acquire(1);
   const auto attributes = std::make_shared<KernelAttributes>();
   KernelSizes::Change change(notifier_.get_sizes(), file);
+  const std::shared_ptr<KernelSize> size = notifier_.get_sizes().get_size(file);
+  const auto descriptor = std::make_shared<std::atomic<int>>(-1);
   const auto fetch_and_announce = [&]() -> Task<Result<Attributes>> {
-    Result<Attributes> fetched = co_await fetch_attributes();
-    if (fetched) change.announce_size(fetched->size);
+    CO_ASSIGN_OR_RETURN(const Attributes fetched, co_await fetch_attributes());
+    // The kernel ignores this load if a `write` returns from now on, so no return is missed.
+    if (*descriptor >= 0) co_await check_append_return(*descriptor, *size);
+    change.announce_size(fetched.size);
     co_return fetched;
   };
-  const int code = co_await threads_.run_operation(
-      [directory = directory_.load(), file, loads = attribute_loads_,
-       fetch = std::cref(fetch_and_announce), attributes] {
-        return loads->run_operation(fetch, [&] {
-          return query_attributes(directory, std::to_string(file.value).c_str(), AT_STATX_DONT_SYNC,
-                                  *attributes);
-        });
-      });
-  if (code != 0) co_return Error{code};
+  const auto load = [directory = directory_.load(), file, loads = attribute_loads_,
+                     fetch = std::cref(fetch_and_announce), attributes, descriptor](int opened) {
+    *descriptor = opened;
+    return loads->run_operation(fetch, [&] {
+      return query_attributes(directory, std::to_string(file.value).c_str(), AT_STATX_DONT_SYNC,
+                              *attributes);
+    });
+  };
+  if (size->append) {
+    CO_RETURN_IF_ERROR(co_await run_with_descriptor(file, load));
+  } else if (const int code = co_await threads_.run_operation(std::bind_front(load, -1))) {
+    co_return Error{code};
+  }
   change.confirm_size(attributes->size);
   co_return *attributes;
+}
+
+Task<> PrivateFiles::check_append_return(int descriptor, KernelSize& size) {
+  const auto attributes = std::make_shared<KernelAttributes>();
+  PrivateThreads::Operation query = [descriptor, attributes] {
+    return query_attributes(descriptor, "", AT_STATX_DONT_SYNC, *attributes);
+  };
+  if (co_await threads_.run_operation(std::move(query)) == 0 && size.append)
+    size.append->record_kernel_size(attributes->size);
 }
 
 Task<std::vector<PageReference>> PrivateFiles::reference_pages(FileRange range) {

@@ -62,6 +62,7 @@ class PrivateFiles final : public KernelDescriptors {
 
   Task<Status> run_with_descriptor(FileId file, std::function<int(int descriptor)> operation);
   Task<> close_descriptor(int descriptor);
+  Task<> check_append_return(int descriptor, KernelSize& size);
   bool answer_request(std::span<const std::byte> message) const;
   bool forward_lookup(std::span<const std::byte> message);
   Task<> answer_lookup(uint64_t request_id, AttributesFunction fetch_attributes);

@@ -45,6 +45,12 @@ Task<Result<uint64_t>> AppendTurns::append_bytes(KernelFile file, std::span<cons
   co_return offset;
 }
 
+void AppendTurns::request_call_end(FileId file) {
+  const auto call = calls_.find(file);
+  if (call != calls_.end() && call->second->request_end)
+    std::exchange(call->second->request_end, nullptr)();
+}
+
 void AppendTurns::end_call(FileId file) {
   if (const auto call = calls_.extract(file)) call.mapped()->mark_ended();
 }

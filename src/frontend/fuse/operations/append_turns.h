@@ -25,6 +25,9 @@ class AppendTurns {
                                       std::optional<ByteRange>* stored_prefix,
                                       bool may_use_reserve);
 
+  /// Ends the turn in the background, once the call that has it has returned.
+  void request_call_end(FileId file);
+
   /// Records that no call is appending to `file`.
   void end_call(FileId file);
 

@@ -5,6 +5,18 @@
 #include <algorithm>
 
 namespace mayfly {
+namespace {
+
+/// Returns whether a file with `attributes` may have another size than `offset`.
+bool is_size_uncertain(const Attributes& attributes, uint64_t offset) {
+  return attributes.has_several_writers || attributes.size != offset;
+}
+
+Error make_interleaving_error(FileId file) {
+  return make_error(EIO, "another node has written into an append to file {}", file);
+}
+
+}  // namespace
 
 void WriteCalls::add_handle(KernelFile file, uint64_t size, bool is_emptied) {
   if (is_emptied) KernelSizes::Change(sizes_, file.id).confirm_size(0);
@@ -22,6 +34,7 @@ void WriteCalls::add_handle(KernelFile file, uint64_t size, bool is_emptied) {
 void WriteCalls::remove_handle(KernelFile file) {
   if (handles_.erase(file.handle) == 0 || --handle_counts_.at(file.id) > 0) return;
   handle_counts_.erase(file.id);
+  sizes_.get_size(file.id)->append.reset();
   turns_.end_call(file.id);
 }
 
@@ -36,6 +49,14 @@ auto WriteCalls::store_request(Request request, WriteAttempt& attempt,
   const uint64_t end = request.offset + request.bytes.size();
   handle.remainder = {};
   if (stored && stored->length == request.bytes.size()) {
+    size.append.reset();
+    if (turns_.has_turn(request.file.id)) {
+      // Once the kernel's size cannot show the return of the call, the inode lock must.
+      size.append = {.end = end, .on_end_announced = [this, id = request.file.id] {
+                       turns_.request_call_end(id);
+                     }};
+      size.append->record_announcement(size.expected);
+    }
     size.minimum = std::max(size.minimum, end);
     size.expected = std::max(size.expected, end);
     handle.run = {attempt.thread,
@@ -117,37 +138,54 @@ auto WriteCalls::select_placement(Write& write) -> Task<Result<Placement>> {
   if (write.offset < handle.size->minimum) co_return Placement::kOverwrite;
   // Write-behind cannot wait for a refusal.
   const bool has_write_behind = file_system_.has_write_behind();
-  bool needs_inspection = (handle.has_used_append_flag || has_write_behind) && !handle.is_hidden;
-  if (!has_write_behind && write.offset == write.expected_size) {
-    // After another node's truncate, the kernel's size is in a hole. Only then is this a request.
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await file_system_.get_attributes_for_opening(write.file.id));
-    needs_inspection |= attributes.size < write.offset;
-    // Beside other writers, this is the normal state of a shared checkpoint.
-    if (attributes.size > write.offset && !attributes.has_several_writers) {
-      // Once for each size, since every sequential write is then at the kernel's size.
-      needs_inspection |= std::exchange(handle.inspected_size, attributes.size) != attributes.size;
-    }
-  }
-  if (needs_inspection) {
-    CO_RETURN_IF_ERROR(co_await inspect_call(write));
+  if ((handle.has_used_append_flag || has_write_behind) && !handle.is_hidden) {
+    CO_RETURN_IF_ERROR(co_await inspect_flags(write));
     if (write.call && write.call->flags == RWF_APPEND) co_return co_await apply_append_flag(write);
   }
   if (has_write_behind) co_return Placement::kOverwrite;
-  if (write.offset >= write.expected_size) co_return Placement::kHole;
+  if (write.offset > write.expected_size) co_return Placement::kHole;
+  if (write.offset < write.expected_size) {
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
+    if (write.is_size_exact && write.offset < size) co_return Placement::kOverwrite;
+  }
+  co_return co_await select_placement_at_size(write);
+}
+
+/// Places a request without O_APPEND that may be at the kernel's size.
+auto WriteCalls::select_placement_at_size(Write& write) -> Task<Result<Placement>> {
+  // This is a request only after another node has opened or changed the file.
+  CO_ASSIGN_OR_RETURN(Attributes attributes,
+                      co_await file_system_.get_attributes_for_opening(write.file.id));
+  if (!is_size_uncertain(attributes, write.offset)) co_return Placement::kHole;
+  CO_RETURN_IF_ERROR(co_await inspect_flags(write));
+  if (write.call && write.call->flags == RWF_APPEND) co_return co_await apply_append_flag(write);
+  if (attributes.size > write.offset + write.bytes.size() && !attributes.has_several_writers)
+    co_await raise_size(write.handle, attributes);
+  if (write.has_no_flags || write.call || attributes.size >= write.offset)
+    co_return Placement::kHole;
+  // After another node's truncate, a hidden RWF_APPEND would leave a hole.
+  CO_ASSIGN_OR_RETURN(attributes, co_await file_system_.measure_attributes(write.file.id));
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
-  co_return write.is_size_exact&& write.offset < size ? Placement::kOverwrite : Placement::kHole;
+  if (attributes.size >= write.offset || (write.is_size_exact && size != write.offset))
+    co_return Placement::kHole;
+  co_return co_await request_repetition(attributes);
 }
 
 auto WriteCalls::select_append_placement(Write& write) -> Task<Result<Placement>> {
-  if (write.handle.has_used_no_append_flag) CO_RETURN_IF_ERROR(co_await inspect_call(write));
-  if (!write.call) {
-    if (write.offset == write.expected_size || (write.run && write.run->is_append))
-      co_return Placement::kAppend;
+  bool is_at_size = write.offset == write.expected_size || (write.run && write.run->is_append);
+  if (!is_at_size) {
     CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
-    if (write.offset == size) co_return Placement::kAppend;
-    CO_RETURN_IF_ERROR(co_await inspect_call(write));
+    is_at_size = write.offset == size;
   }
+  if (is_at_size) {
+    if (!is_no_append_flag_supported()) co_return Placement::kAppend;
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await file_system_.get_attributes_for_opening(write.file.id));
+    if (is_size_uncertain(attributes, write.offset))
+      CO_RETURN_IF_ERROR(co_await inspect_flags(write));
+    if (!write.call) co_return Placement::kAppend;
+  }
+  CO_RETURN_IF_ERROR(co_await inspect_call(write));
   if (!write.call) {
     // Kernels before 6.9 give this error for RWF_NOAPPEND.
     if (write.is_size_exact) co_return Error{EOPNOTSUPP};
@@ -158,7 +196,6 @@ auto WriteCalls::select_append_placement(Write& write) -> Task<Result<Placement>
   const uint64_t index = write.offset - write.call->offset;
   CO_ASSIGN_OR_RETURN(const bool is_verified, co_await verify_bytes(write, index, false));
   if (!is_verified) co_return Placement::kAppend;
-  write.handle.has_used_no_append_flag = true;
   write.remainder = {write.call->system_call, write.call->length - index};
   co_return Placement::kOverwrite;
 }
@@ -181,10 +218,9 @@ auto WriteCalls::resolve_refusal(Write& write, bool may_have_stored) -> Task<Res
   }
   if (!may_have_stored) co_return co_await apply_append_flag(write);
   write.handle.has_used_append_flag = write.attempt.is_append = true;
-  co_return make_error(EIO, "another node has written into an append to file {}", write.file.id);
+  co_return make_interleaving_error(write.file.id);
 }
 
-/// A repetition of the call finds the file's size in the kernel, so it is right in either case.
 auto WriteCalls::refuse_hidden_call(Write& write) -> Task<Result<Placement>> {
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await file_system_.measure_attributes(write.file.id));
@@ -193,9 +229,20 @@ auto WriteCalls::refuse_hidden_call(Write& write) -> Task<Result<Placement>> {
     CO_ASSIGN_OR_RETURN(attributes, co_await file_system_.collect_attributes(write.file.id));
   }
   if (attributes.size <= write.offset) co_return Placement::kOverwrite;
-  page_cache_.mark_outdated(write.file.id);
+  co_return co_await request_repetition(attributes);
+}
+
+/// A repetition of the call finds the file's size in the kernel, so it is right with any flags.
+Task<Error> WriteCalls::request_repetition(const Attributes& attributes) {
+  page_cache_.mark_outdated(attributes.id);
   (co_await CurrentExecutor()).spawn(page_cache_.revalidate_with_inode_lock(attributes));
   co_return Error{EINTR};
+}
+
+/// Otherwise each sequential write into a hole would be at the kernel's size, and be inspected.
+Task<> WriteCalls::raise_size(Handle& handle, const Attributes& attributes) {
+  if (std::exchange(handle.raised_size, attributes.size) != attributes.size)
+    (co_await CurrentExecutor()).spawn(page_cache_.revalidate_with_inode_lock(attributes));
 }
 
 /// Places a request of a thread that is in a call with RWF_APPEND.
@@ -206,7 +253,7 @@ auto WriteCalls::apply_append_flag(Write& write) -> Task<Result<Placement>> {
   CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> index, co_await find_index(write, true));
   if (index != 0U && !was_inspected) {
     write.attempt.is_append = true;
-    co_return make_error(EIO, "another node has written into an append to file {}", write.file.id);
+    co_return make_interleaving_error(write.file.id);
   }
   CO_ASSIGN_OR_RETURN(const bool is_verified, co_await verify_bytes(write, 0, false));
   // It is an asynchronous request of the same thread, or the buffer has changed.
@@ -230,14 +277,7 @@ auto WriteCalls::append_request(Write& write, bool allows_direct_short_count)
     prefix.reset();
     offset = co_await turns_.append_bytes(write.file, write.bytes, &prefix, true);
   }
-  // A higher offset follows an eviction or another node's extension, and a lower one a truncate.
-  if (offset && had_turn && *offset != write.run->stored_end) {
-    const bool is_truncated = *offset < write.run->stored_end;
-    CO_ASSIGN_OR_RETURN(const bool is_continuation, co_await continues_call(write, is_truncated));
-    if (is_continuation)
-      co_return make_error(EIO, "another node has written into an append to file {}",
-                           write.file.id);
-  }
+  if (offset) CO_RETURN_IF_ERROR(co_await check_append_offset(write, *offset, had_turn));
   // The sync that follows can wait for a page of a node that waits for the turn.
   if ((write.open_flags & O_DSYNC) != 0 && turns_.has_turn(write.file.id) &&
       co_await inspect_call(write) && write.call && write.call->length == write.bytes.size()) {
@@ -254,8 +294,26 @@ auto WriteCalls::append_request(Write& write, bool allows_direct_short_count)
   co_return StoredRange{prefix->begin, prefix->get_length()};
 }
 
-/// Returns whether an appending request is a later one of a call that must not be interleaved.
-Task<Result<bool>> WriteCalls::continues_call(Write& write, bool is_truncated) {
+/// Fails if the request's call does not allow the `offset` at which it has been appended.
+Task<Status> WriteCalls::check_append_offset(Write& write, uint64_t offset, bool had_turn) {
+  // A higher offset follows an eviction or another node's extension, and a lower one a truncate.
+  if (had_turn && offset != write.run->stored_end) {
+    CO_ASSIGN_OR_RETURN(const bool may_be_torn, co_await may_continue_call(write));
+    if (may_be_torn) co_return make_interleaving_error(write.file.id);
+  }
+  if (offset == write.offset || write.mode != AppendMode::kDefault ||
+      !is_no_append_flag_supported())
+    co_return {};
+  // Another node has changed the size since `select_append_placement`, unless that has inspected.
+  if (write.is_inspected) co_return {};
+  CO_RETURN_IF_ERROR(co_await inspect_flags(write));
+  if (!write.call || write.call->flags != kNoAppendFlag) co_return {};
+  co_return make_error(EIO, "another node has resized file {} during a write with RWF_NOAPPEND",
+                       write.file.id);
+}
+
+/// Returns whether an appending request may be a later one of a call that must not be interleaved.
+Task<Result<bool>> WriteCalls::may_continue_call(Write& write) {
   CO_RETURN_IF_ERROR(co_await inspect_call(write));
   if (write.call) {
     if (write.call->length == write.bytes.size() || write.call->length > kMaxIoSize)
@@ -263,10 +321,12 @@ Task<Result<bool>> WriteCalls::continues_call(Write& write, bool is_truncated) {
     CO_ASSIGN_OR_RETURN(const bool has_first_bytes, co_await verify_bytes(write, 0, false));
     if (!has_first_bytes) co_return true;
   }
-  // The kernel raises its size only at the end of a call, but the server can change it earlier.
-  if (is_truncated) co_return false;
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(write));
-  co_return size < write.offset;
+  std::optional<OpenAppend>& previous = write.handle.size->append;
+  // A request of another handle or offset has followed the previous one, whose call has returned.
+  if (!previous || previous->end != write.offset) co_return false;
+  previous->record_kernel_size(size);
+  co_return !previous->has_returned;
 }
 
 Task<bool> WriteCalls::continues_atomic_append(Write& write) {
@@ -288,6 +348,19 @@ Task<Result<uint64_t>> WriteCalls::measure_size(Write& write) {
   }
   write.is_size_exact = size.is_unchanged_since(write.handle.size_serial);
   co_return kernel.size;
+}
+
+/// As `inspect_call`, but cheaper for a call without flags, for which it leaves `write.call` empty.
+Task<Status> WriteCalls::inspect_flags(Write& write) {
+  if (write.is_inspected || write.has_no_flags) co_return {};
+  std::optional<int> flags;
+  if (write.attempt.thread != 0) {
+    CO_ASSIGN_OR_RETURN(flags, co_await find_write_flags(inspector_, write.attempt.thread));
+  }
+  if (flags && *flags != 0) co_return co_await inspect_call(write);
+  write.has_no_flags = flags.has_value();
+  if (!flags) write.is_inspected = write.handle.is_hidden = true;
+  co_return {};
 }
 
 Task<Status> WriteCalls::inspect_call(Write& write) {

@@ -15,9 +15,10 @@ namespace mayfly {
 /// Stores WRITE requests as their system calls require. A request lacks the flags of `pwritev2`,
 /// and the kernel can zero bytes of a cached one.
 ///
-/// The request of RWF_APPEND equals that of a `pwrite` at the kernel's size. So a request that may
-/// be at that size is stored only into a hole, and /proc is read after a refusal. The request of
-/// RWF_NOAPPEND equals that of an append, but is at another offset. Methods run on the executor.
+/// At the kernel's size, the request of RWF_APPEND equals that of a `pwrite`, and the request of
+/// RWF_NOAPPEND that of an append. The flags matter only if the file has another size, so /proc is
+/// read only if another node may have changed it. A possible RWF_APPEND that /proc does not show is
+/// stored only into a hole. Methods run on the executor.
 class WriteCalls {
  public:
   struct Request {
@@ -80,13 +81,12 @@ class WriteCalls {
 
   struct Handle {
     std::shared_ptr<KernelSize> size;
-    uint64_t size_serial = 0;     ///< From before the present call.
-    uint64_t inspected_size = 0;  ///< The file's, at the last inspection of a write before it.
+    uint64_t size_serial = 0;  ///< From before the present call.
+    uint64_t raised_size = 0;  ///< The last one that `raise_size` has given to the kernel.
     std::optional<Run> run;
     Remainder remainder;
     bool has_used_append_flag = false;
-    bool has_used_no_append_flag = false;  ///< From then on, its appends are inspected.
-    bool is_hidden = false;                ///< /proc has not shown one of its calls.
+    bool is_hidden = false;  ///< /proc has not shown one of its calls.
   };
 
   /// A request in progress.
@@ -97,6 +97,7 @@ class WriteCalls {
     uint64_t expected_size = 0;     ///< `KernelSize::expected` at its arrival.
     std::optional<WriteCall> call;  ///< Set by `inspect_call`.
     bool is_inspected = false;
+    bool has_no_flags = false;   ///< Set by `inspect_flags`, instead of `call`.
     bool is_size_exact = false;  ///< `measure_size` has returned the size at the start of the call.
     Remainder remainder;         ///< Includes this request.
 
@@ -108,15 +109,20 @@ class WriteCalls {
 
   Task<Result<StoredRange>> place_and_store(Write& write, bool allows_direct_short_count);
   Task<Result<Placement>> select_placement(Write& write);
+  Task<Result<Placement>> select_placement_at_size(Write& write);
   Task<Result<Placement>> select_append_placement(Write& write);
   Task<Result<Placement>> resolve_refusal(Write& write, bool may_have_stored);
   Task<Result<Placement>> refuse_hidden_call(Write& write);
+  Task<Error> request_repetition(const Attributes& attributes);
+  Task<> raise_size(Handle& handle, const Attributes& attributes);
   Task<Result<Placement>> apply_append_flag(Write& write);
   Task<Result<StoredRange>> append_request(Write& write, bool allows_direct_short_count);
-  Task<Result<bool>> continues_call(Write& write, bool is_truncated);
+  Task<Status> check_append_offset(Write& write, uint64_t offset, bool had_turn);
+  Task<Result<bool>> may_continue_call(Write& write);
   Task<bool> continues_atomic_append(Write& write);
 
   Task<Result<uint64_t>> measure_size(Write& write);
+  Task<Status> inspect_flags(Write& write);
   Task<Status> inspect_call(Write& write);
   Task<Result<std::optional<uint64_t>>> find_index(Write& write, bool is_append);
   Task<Result<bool>> verify_bytes(Write& write, uint64_t index, bool restores_zeros);
