@@ -116,6 +116,15 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "Keep logs here (default: the state directory, until teardown)");
 }
 
+/// For a subcommand whose words after `--` are split off before CLI11 sees them.
+class CommandUsageFormatter : public CLI::Formatter {
+ public:
+  std::string make_usage(const CLI::App* app, std::string name) const override {
+    std::string usage = CLI::Formatter::make_usage(app, std::move(name));
+    return usage.insert(usage.find('\n'), " -- COMMAND...");
+  }
+};
+
 class ArgumentParser {
  public:
   explicit ArgumentParser(const VariableLookup& get_value) : get_value_(get_value) {
@@ -197,6 +206,7 @@ class ArgumentParser {
   }
 
   void add_launch_options(CLI::App& app) {
+    app.option_defaults()->group("Launch");
     add_parsed_option(app, "--launcher", "auto|slurm|mpi|mpich|local", launcher_, parse_launcher,
                       "What starts the daemons (default: auto)");
     app.add_option("--launcher-command", arguments_.launch.launcher_command,
@@ -209,17 +219,21 @@ class ArgumentParser {
         ->allow_extra_args(false);
     app.add_flag("--allow-unguarded-hosts", arguments_.launch.allows_unguarded_hosts,
                  "Continue although the mount path may lead to the disk of an excluded host");
+    app.option_defaults()->group("Store");
     add_settings_options(app, get_settings());
+    app.option_defaults()->group("Options");
   }
 
   void add_run_subcommand() {
     CLI::App& app = add_subcommand("run", Subcommand::kRun,
                                    "Start a store, stage in, run -- COMMAND, stage out, tear down");
     add_launch_options(app);
+    app.option_defaults()->group("Staging and checkpoints");
     add_run_staging_options(app, arguments_);
     add_parsed_option(app, "--staging", "blocking|overlapped", arguments_.staging_mode,
                       parse_staging_mode,
                       "Whether staging runs during COMMAND (default: overlapped)");
+    app.option_defaults()->group("Job");
     add_parsed_option(app, "--time-left", "DURATION", arguments_.time_left, parse_duration,
                       "Time until the scheduler ends the job (default: from Slurm)");
     add_parsed_option(app, "--silence-timeout", "DURATION", arguments_.owner_timeout,
@@ -232,7 +246,9 @@ class ArgumentParser {
         ->type_name("FILE")
         ->take_all()
         ->allow_extra_args(false);
-    add_subcommand("exec", Subcommand::kExec, "Run -- COMMAND with the preload library");
+    app.formatter(std::make_shared<CommandUsageFormatter>());
+    add_subcommand("exec", Subcommand::kExec, "Run -- COMMAND with the preload library")
+        .formatter(app.get_formatter());
   }
 
   void add_operation_subcommands() {

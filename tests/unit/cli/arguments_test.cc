@@ -168,6 +168,8 @@ TEST(ArgumentsTest, ValuesThatWouldBeMisreadAreRejected) {
 TEST(ArgumentsTest, HelpDescribesTheSubcommand) {
   EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--stage-out STORE_PATH ARCHIVE_DIR"));
   EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--checksum sha256 "));
+  EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("\nStore:\n  --nodes N "));
+  EXPECT_THAT(parse_line("exec --help")->help_text, HasSubstr("exec [OPTIONS] -- COMMAND...\n"));
 }
 
 }  // namespace
