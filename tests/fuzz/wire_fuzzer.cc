@@ -16,6 +16,7 @@
 #include "metadata/protocol/internal_messages.h"
 #include "metadata/protocol/messages.h"
 #include "metadata/writers/possible_survivors.h"
+#include "metadata/writers/truncating_open.h"
 #include "replication/messages.h"
 #include "replication/recovery/deferred_repairs.h"
 #include "replication/requests/request.h"
@@ -31,13 +32,13 @@ using MessageTypes = boost::mp11::mp_list<
     Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
     ReadPrimary, FencePrimary, SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry,
     RenameEntry, IsChangeAwaited, CheckWriteSpace, ListEntries, ListShards, GetDirectory,
-    AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend, ExtendFile,
-    AwaitWrites, ReportProgress, WriteData, ReadData, Recall, EndDeferral, ReportHolds,
-    RestoreHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty,
-    FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted, SetParent, ForgetRename,
-    CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges,
-    FlushEntryChanges, AddUser, RemoveUser, SetAppendTail, RecallAppendTurn, OfferRepair,
-    UpdateMounts, UpdateMount>;
+    AddEntryShard, GetInode, SetAttributes, AddWriter, AddTruncatingWriter, PublishWrites,
+    ReserveAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData, ReadData, Recall,
+    EndDeferral, ReportHolds, RestoreHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink,
+    CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted, SetParent,
+    ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink,
+    PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, SetAppendTail, RecallAppendTurn,
+    OfferRepair, UpdateMounts, UpdateMount>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

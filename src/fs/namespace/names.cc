@@ -43,6 +43,14 @@ struct FoundFile {
   bool has_current_inode = false;
 };
 
+FoundFile install_entry(Client& client, const PendingGrant& pending, const EntryName& name,
+                        EntryGrant grant) {
+  FoundFile found{client.cache.get_file(grant.file), grant.inode.has_value()};
+  if (grant.is_delegated) client.cache.install_name(pending, *found.file, name);
+  if (grant.inode) FileCache::install_inode(pending, *found.file, *std::move(grant.inode));
+  return found;
+}
+
 Task<Status> send_look_up(Client& client, const EntryName& name, LookUpContents* contents,
                           RequestScope scope, FoundFile& found) {
   found.file = client.cache.find_name(name);
@@ -56,9 +64,7 @@ Task<Status> send_look_up(Client& client, const EntryName& name, LookUpContents*
     *contents = {std::move(request.ranges), grant.file, grant.inode->state.attributes.version,
                  std::move(grant.contents)};
   }
-  found = {client.cache.get_file(grant.file), grant.inode.has_value()};
-  if (grant.is_delegated) client.cache.install_name(pending, *found.file, name);
-  if (grant.inode) FileCache::install_inode(pending, *found.file, *std::move(grant.inode));
+  found = install_entry(client, pending, name, std::move(grant));
   co_return {};
 }
 
@@ -82,12 +88,16 @@ Task<Status> send_create(Client& client, CreateEntry request, RequestScope scope
   const bool is_regular = request.type == FileType::kRegular;
   if (is_regular) request.local_range = predict_local_range(client, request.name.directory, shard);
   const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
-  Result<InodeGrant> grant = co_await client.shards.call(shard, request, scope);
-  const Status status = grant ? Status() : grant.get_error();
-  if (grant) {
-    file = client.cache.get_file(grant->state.attributes.id);
-    if (grant->hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
-    FileCache::install_inode(pending, *file, *std::move(grant));
+  Result<CreateEntry::Reply> reply = co_await client.shards.call(shard, request, scope);
+  Status status = reply ? Status() : reply.get_error();
+  if (reply && reply->existing) {
+    install_entry(client, pending, request.name, *std::move(reply->existing));
+    status = Error{EEXIST};
+  } else if (reply) {
+    InodeGrant& grant = reply->created;
+    file = client.cache.get_file(grant.state.attributes.id);
+    if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
+    FileCache::install_inode(pending, *file, std::move(grant));
     if (is_regular) {
       record_creation(pending, *file);
       file->activity->creation_directory = request.name.directory;

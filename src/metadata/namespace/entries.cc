@@ -10,6 +10,25 @@
 #include "metadata/writers/writers.h"
 
 namespace mayfly {
+namespace {
+
+/// Unless the operation is read-only, the caller holds the latch of the entry's file.
+Task<Result<EntryGrant>> grant_entry(MetadataOperation operation, const Entry& entry,
+                                     const std::vector<ByteRange>& ranges) {
+  EntryGrant grant{entry.file, entry.type};
+  if (operation.shard.has_inode_of(grant.file)) {
+    CO_ASSIGN_OR_RETURN(const InodeGrant inode, co_await grant_inode(operation, grant.file));
+    if (!ranges.empty())
+      grant.contents = co_await read_settled_ranges(operation, inode.state, ranges);
+    grant.inode = inode;
+  }
+  grant.is_delegated = !operation.attempt.is_read_only() &&
+                       operation.shard.get_holders().add_holder(
+                           grant.file, operation.get_request_id(), true, Hold::kHeld);
+  co_return grant;
+}
+
+}  // namespace
 
 Task<Result<LatchedEntry>> read_entry(MetadataOperation operation, const EntryName& name) {
   if (!operation.attempt.is_read_only()) co_return co_await latch_entry(operation.shard, name);
@@ -63,6 +82,9 @@ Task<Status> run_prepared_transaction(MetadataOperation operation, const EntryNa
   put_record(mutation, make_entry_key(name), entry);
   CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
   latch = {};
+  // Another shard has committed a success, which a new primary would find by repeating the intent.
+  // The decision of a rename, however, is what the intent stores here.
+  if (entry.preparation->transaction == transaction) operation.attempt.skip_commit_of_success();
   start_intent(shard, transaction);
   while (shard.load_entry(name).value_or(Entry{}).is_prepared_by(entry.preparation->transaction) &&
          !shard.get_primary().is_deposed()) {
@@ -90,24 +112,21 @@ Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp
   }
   CO_ASSIGN_OR_RETURN(const LatchedEntry latched, co_await read_entry(operation, request.name));
   if (!latched.entry) co_return Error{ENOENT};
-  EntryGrant grant{latched.entry->file, latched.entry->type};
-  if (operation.shard.has_inode_of(grant.file)) {
-    CO_ASSIGN_OR_RETURN(const InodeGrant inode, co_await grant_inode(operation, grant.file));
-    if (!request.ranges.empty())
-      grant.contents = co_await read_settled_ranges(operation, inode.state, request.ranges);
-    grant.inode = inode;
-  }
-  grant.is_delegated = !operation.attempt.is_read_only() &&
-                       operation.shard.get_holders().add_holder(
-                           grant.file, operation.get_request_id(), true, Hold::kHeld);
-  co_return grant;
+  co_return co_await grant_entry(operation, *latched.entry, request.ranges);
 }
 
-Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const CreateEntry& request) {
+Task<Result<CreateEntry::Reply>> serve_request(MetadataOperation operation,
+                                               const CreateEntry& request) {
   MetadataShard& shard = operation.shard;
   CO_ASSIGN_OR_RETURN(const LatchedEntry existing,
                       co_await latch_entry(shard, request.name, kNoTransaction));
-  if (existing.entry) co_return Error{EEXIST};
+  if (existing.entry) {
+    if (request.type != FileType::kRegular || request.origin == FileOrigin::kExclusive)
+      co_return Error{EEXIST};
+    Result<EntryGrant> grant = co_await grant_entry(operation, *existing.entry, {});
+    if (!grant) co_return Error{EEXIST};  // The sender's `LookUp` gets the error.
+    co_return CreateEntry::Reply{.existing = *std::move(grant)};
+  }
 
   const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
   Inode inode{.type = request.type,
@@ -129,13 +148,14 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
   const FileId file{shard.allocate_id(mutation)};
   put_inode(mutation, file, inode);
   put_record(mutation, make_entry_key(request.name), {file, request.type});
-  CO_ASSIGN_OR_RETURN(InodeGrant grant,
-                      operation.attempt.submit_with_reply(
-                          std::move(mutation), InodeGrant{make_inode_state(file, inode)}));
+  CO_ASSIGN_OR_RETURN(
+      CreateEntry::Reply reply,
+      operation.attempt.submit_with_reply(std::move(mutation),
+                                          CreateEntry::Reply{{make_inode_state(file, inode)}}));
   if (shard.get_holders().add_holder(file, operation.get_request_id(), true, Hold::kDelegated)) {
-    grant.hold = Hold::kDelegated;
+    reply.created.hold = Hold::kDelegated;
   }
-  co_return grant;
+  co_return reply;
 }
 
 Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& request) {

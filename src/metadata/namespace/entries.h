@@ -7,7 +7,8 @@
 namespace mayfly {
 
 Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp& request);
-Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const CreateEntry& request);
+Task<Result<CreateEntry::Reply>> serve_request(MetadataOperation operation,
+                                               const CreateEntry& request);
 Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& request);
 
 struct LatchedEntry {

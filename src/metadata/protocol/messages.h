@@ -96,7 +96,11 @@ struct LookUp {
 /// regular file. It must hold the directory, with this shard among its entry shards.
 struct CreateEntry {
   MAYFLY_SHARD_REQUEST("metadata.create_entry", kMetadata, kMutate);
-  using Reply = InodeGrant;  ///< A delegation covers the entry too.
+  struct Reply {
+    InodeGrant created;  ///< A delegation covers the entry too.
+    /// Replaces EEXIST, and saves a `LookUp`, if the sender will open an existing file.
+    std::optional<EntryGrant> existing;
+  };
 
   EntryName name;
   FileType type = FileType::kRegular;

@@ -157,7 +157,8 @@ Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Acce
     co_return context_.membership.is_sole_survivor() ? std::move(result) : Error{kNotServing};
   }
   PrimaryShard& shard = *operation.shard_;
-  if (access == Access::kMutate) CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+  if (access == Access::kMutate && !(result && operation.skips_commit_of_success_))
+    CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
   if (access == Access::kReadRecords) CO_RETURN_IF_ERROR(co_await shard.wait_for_records());
   if (access == Access::kMutate) expire_retry_slots(shard);
   if (operation.has_written_blocks_) co_await context_.store.wait_for_memory();

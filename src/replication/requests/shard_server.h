@@ -39,6 +39,10 @@ class ShardOperation {
   /// As above, for a request that is idempotent or whose result a later mutation stores.
   Status submit_mutation(Mutation mutation);
 
+  /// Lets a successful reply precede the commit of the shard's pending mutations. The handler must
+  /// succeed only if committed state implies that outcome.
+  void skip_commit_of_success() { skips_commit_of_success_ = true; }
+
  private:
   friend class ShardServer;
 
@@ -61,6 +65,7 @@ class ShardOperation {
   bool may_use_reserve_ = false;
   bool is_read_only_ = false;
   bool has_stored_reply_ = false;
+  bool skips_commit_of_success_ = false;
   bool has_written_blocks_ = false;
 };
 

@@ -140,6 +140,16 @@ TEST(TruncatingOpenTest, IsOneMutation) {
   EXPECT_EQ(cluster.observer.load_file(name).get(), "x");
 }
 
+TEST(TruncatingOpenTest, CreateOfAnExistingNameIsItsLookup) {
+  WriterCluster cluster;
+  const EntryName name = cluster.make_name();
+  cluster.observer.store_file(name, "data").get();
+  cluster.take_requests();
+  cluster.client.create_file(name, kTruncating).get();
+  EXPECT_THAT(cluster.take_requests(), (has_types<CreateEntry, AddTruncatingWriter, Replicate>()));
+  EXPECT_EQ(cluster.observer.load_file(name).get(), "");
+}
+
 TEST(TruncatingOpenTest, EndsTheHoldsOfReadersOnAnyNode) {
   for (const NodeId node : {kObserver, kClient}) {
     const auto read_after_truncate = [&] {
@@ -167,6 +177,24 @@ TEST(TruncatingOpenTest, IsNotRepeatedAfterAFailover) {
   cluster.client.write_file(handle.get(), 0, "x").get();
   EXPECT_EQ(cluster.collect_attributes(file.id).truncate_count, 1);
   EXPECT_EQ(cluster.observer.load_file(file.name).get(), "x");
+}
+
+TEST(TransactionReplyTest, RenameReturnsOnceItsTargetHasCommitted) {
+  WriterCluster cluster;
+  const TestFile file = cluster.add_file();
+  const EntryName target = cluster.make_name(kOtherShard);
+  cluster.filter_replies<LinkEntry>(kOtherShard.primary, FrameAction::kHold);
+  const auto rename = cluster.client.rename_entry(file.name, target);
+  cluster.run_briefly();
+  EXPECT_FALSE(rename.is_ready());
+  cluster.release_frames();
+  cluster.filter_requests<Replicate>(kPrimary, FrameAction::kDrop);
+  cluster.run_briefly();
+  ASSERT_TRUE(rename.is_ready());
+  rename.get();
+  cluster.crash_and_evict(kPrimary);
+  EXPECT_EQ(cluster.observer.look_up(file.name).get_code(), ENOENT);
+  EXPECT_EQ(cluster.observer.load_file(target).get(), "data");
 }
 
 /// The client has written two files of two chunks, each after a header of `header_size` bytes.
