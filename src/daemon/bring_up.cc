@@ -417,7 +417,7 @@ class BringUp {
 
   Result<std::unique_ptr<Mount>> create_mount(const std::filesystem::path& directory) const {
     RETURN_IF_ERROR(node_.state->get_cleanup_list().prepare_mount(directory));
-    return Mount::create(directory);
+    return Mount::create(directory, /*has_read_mount=*/true);
   }
 
   /// Applications may be using `directory`, so it must lead to a local directory at no moment.

@@ -51,7 +51,7 @@ Result<std::unique_ptr<DataProcess>> DataProcess::start(
     close_inherited_sockets();
     run_data_server(std::move(options), secret, mount, ends.second);
   }
-  mount.close_device();
+  mount.close_descriptors();
   return std::unique_ptr<DataProcess>(new DataProcess(pid, std::move(ends.first)));
 }
 

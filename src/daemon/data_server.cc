@@ -50,7 +50,7 @@ class DataServer {
         fallback_threads_(get_staging_concurrency(get_budget().staging_bytes)),
         staging_threads_(get_staging_concurrency(get_budget().staging_bytes)) {}
 
-  Status start_serving(FileDescriptor fuse_device, const Mount& mount) {
+  Status start_serving(MountDescriptors descriptors, const Mount& mount) {
     limit_memory();
     ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count,
                                                           options_.resources.poll_duration,
@@ -69,7 +69,7 @@ class DataServer {
     ASSIGN_OR_RETURN(
         fuse_server_,
         FuseServer::create(*executor_, file_system, node_->get_file_cache(), *membership_,
-                           node_->get_client_memory(), std::move(fuse_device),
+                           node_->get_client_memory(), std::move(descriptors),
                            mount.get_directory(), get_budget()));
     const ipc::Context context{file_system,
                                node_->get_file_cache(),
@@ -77,7 +77,8 @@ class DataServer {
                                *membership_,
                                fuse_server_->get_kernel_files(),
                                block_memory_.descriptor.get(),
-                               options_.settings.uses_write_behind};
+                               options_.settings.uses_write_behind,
+                               fuse_server_->get_read_mount()};
     ASSIGN_OR_RETURN(ipc_server_, ipc::Server::create(*executor_, context, mount.get_source_name(),
                                                       get_budget().ipc_bytes));
     RETURN_IF_ERROR(create_s3_server());
@@ -345,7 +346,7 @@ void run_data_server(DataServerOptions options, const Secret& secret, Mount& mou
                      const MessagePipe& supervisor) {
   start_background_log();
   DataServer server(std::move(options), secret, supervisor);
-  const Status status = server.start_serving(mount.take_device(), mount);
+  const Status status = server.start_serving(mount.take_descriptors(), mount);
   supervisor.send_message(encode(status).bytes);
   // The supervisor sends nothing, so this returns only if it has died.
   if (status) std::ignore = supervisor.receive_message();

@@ -7,6 +7,7 @@
 namespace mayfly {
 class FileCache;
 class Prefetcher;
+class ReadMount;
 }  // namespace mayfly
 
 namespace mayfly::ipc {
@@ -20,6 +21,7 @@ struct Context {
   KernelFiles& kernel_files;
   int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
   bool uses_write_behind = false;  ///< Only a flush or a close then tells the result of a write.
+  ReadMount* read_mount = nullptr;
 };
 
 }  // namespace mayfly::ipc

@@ -303,6 +303,10 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
       !is_bug_planted("recalls_starve_writer")) {
     co_await wait_for_starved_writer(context_.executor, add_reference(*found->second));
   }
+  for (const FileId id : recall.files) {
+    if (cached_handles_ != nullptr && get_inode_shard(id) == recall.shard)
+      co_await cached_handles_->close_idle_handles(id);
+  }
   CO_RETURN_IF_ERROR(check_membership());
   Recall::Reply reply;
   reply.may_be_writing = has_pending_create(recall.shard);

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/api/cache_observer.h"
+#include "fs/cache/cached_handles.h"
 #include "fs/cache/entry_leases.h"
 #include "fs/io/file_state.h"
 #include "metadata/protocol/mount_update.h"
@@ -105,6 +106,9 @@ class FileCache {
   void set_mount_handler(MountHandler handler) { mount_handler_ = std::move(handler); }
   const MountHandler& get_mount_handler() const { return mount_handler_; }
 
+  void set_cached_handles(CachedHandles* handles) { cached_handles_ = handles; }
+  CachedHandles* get_cached_handles() const { return cached_handles_; }
+
   /// Passes the attributes of file `id` to the observer if they are delegated, and returns whether
   /// it has. Withdraws them before the delegation ends or the file gets a writer or an exclusive
   /// `flock` lock.
@@ -153,6 +157,7 @@ class FileCache {
   EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;
   MountHandler mount_handler_;
+  CachedHandles* cached_handles_ = nullptr;
 };
 
 }  // namespace mayfly

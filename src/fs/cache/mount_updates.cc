@@ -68,6 +68,12 @@ Task<Status> request_mount_updates(Client& client, FileState& file, MountAction 
     const FileCache::MountHandler& handler = client.cache.get_mount_handler();
     if (handler) co_await handler({file.get_id(), action});
   }
+  // The primary does not call the sender's own mounts.
+  CachedHandles* const cached_handles = client.cache.get_cached_handles();
+  if (cached_handles != nullptr && file.read_only_handle_count > 0 &&
+      (action == MountAction::kApplyChanges || action == MountAction::kResize)) {
+    co_await cached_handles->apply_local_changes(file.get_id());
+  }
   FileActivity& activity = file.get_activity();
   // Without a writable handle, the counts may have been reset since the change.
   const bool follows_changes =

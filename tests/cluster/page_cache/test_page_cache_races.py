@@ -16,11 +16,9 @@ import pytest
 from support.client import read_file, write_file
 from support.posix import (CACHED_MODE, KERNEL_VERSION, KIB, MIB, map_file, open_descriptor,
                            run_in_parallel, send_contents, uses_direct_reads)
+from support.races import RACE_SECONDS, count_rounds, repeat_in_processes
 
 pytest_plugins = ["posix_fixtures"]
-
-RACE_SECONDS = 3
-ASSERTION_EXIT_CODE = 3
 
 may_read_padding_if_cached = pytest.mark.parametrize("shared_mounts", [
     pytest.param("page_cache", marks=pytest.mark.xfail(
@@ -29,45 +27,8 @@ may_read_padding_if_cached = pytest.mark.parametrize("shared_mounts", [
 ], indirect=True)
 
 
-def count_rounds():
-    """Yields 1, 2 and so on for RACE_SECONDS."""
-    deadline, round_count = time.monotonic() + RACE_SECONDS, 0
-    while round_count == 0 or time.monotonic() < deadline:
-        yield (round_count := round_count + 1)
-
-
 def sleep_briefly():
     time.sleep(random.random() * 0.0004)
-
-
-@contextlib.contextmanager
-def repeat_in_processes(*functions, max_seconds=300):
-    """Unlike threads, they also run during this process's page faults and `msync` calls."""
-    is_stopped, end_time = multiprocessing.RawValue("b"), time.monotonic() + max_seconds
-
-    def repeat_function(function):
-        try:
-            while not is_stopped.value and time.monotonic() < end_time:
-                function()
-        except AssertionError:
-            os._exit(ASSERTION_EXIT_CODE)
-        os._exit(0)  # The normal exit fails if xdist runs the test outside the main thread.
-
-    processes = [multiprocessing.Process(target=repeat_function, args=(function,), daemon=True)
-                 for function in functions]
-    for process in processes:
-        process.start()
-    try:
-        yield
-    finally:
-        is_stopped.value = 1
-        deadline = time.monotonic() + 120
-        for process in processes:
-            process.join(deadline - time.monotonic())
-    exit_codes = {process.exitcode for process in processes}
-    if exit_codes - {0, ASSERTION_EXIT_CODE}:
-        raise RuntimeError(f"a process has hung or raised an error: exit codes {exit_codes}")
-    assert exit_codes == {0}
 
 
 def increment_first_byte(mapping):

@@ -41,7 +41,8 @@ class ChildProcess {
 };
 
 /// Serves one file. At its first read, invalidates the page that waits for the reply, and dies.
-void die_during_invalidation(FileDescriptor device) {
+void die_during_invalidation(MountDescriptors descriptors, bool is_read_mount) {
+  if (is_read_mount) std::swap(descriptors.main, descriptors.read);
   static constexpr FileId kFile = {2};
   fuse_lowlevel_ops callbacks = {};
   callbacks.lookup = [](fuse_req_t request, auto...) {
@@ -52,15 +53,17 @@ void die_during_invalidation(FileDescriptor device) {
   };
   callbacks.read = [](fuse_req_t request, auto...) {
     const auto executor = *ThreadedExecutor::create();
-    Notifier notifier(*executor, static_cast<FileDescriptor*>(::fuse_req_userdata(request))->get());
-    MAYFLY_CHECK(notifier.start_threads());
+    auto& mount = *static_cast<MountDescriptors*>(::fuse_req_userdata(request));
+    Notifier notifier(*executor, std::move(mount.main.clone));
+    MAYFLY_CHECK(notifier.start_threads(mount.notifier_pipe));
     ::alarm(1);
     std::ignore = executor->run_task(notifier.invalidate_pages({kFile, 0, 1}, 0));
   };
   fuse_args arguments = {};
   ::fuse_opt_add_arg(&arguments, "test");
-  fuse_session* session = ::fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &device);
-  ::fuse_session_mount(session, fmt::format("/dev/fd/{}", device.get()).c_str());
+  fuse_session* session =
+      ::fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &descriptors);
+  ::fuse_session_mount(session, fmt::format("/dev/fd/{}", descriptors.main.device.get()).c_str());
   ::fuse_session_loop(session);
 }
 
@@ -79,8 +82,8 @@ class MountTest : public testing::Test {
 TEST_F(MountTest, DeadDaemonLeavesAFailingMountUntilTeardown) {
   auto mount = *Mount::create(directory / "");
   {
-    const ChildProcess daemon([&] { mount->take_device().release(); });
-    mount->close_device();
+    const ChildProcess daemon([&] { mount->take_descriptors().main.device.release(); });
+    mount->close_descriptors();
   }
   EXPECT_EQ(get_open_error(), ENOTCONN);
   EXPECT_THAT(Mount::create(directory).get_error().message, testing::HasSubstr("fusermount3 -u"));
@@ -90,8 +93,9 @@ TEST_F(MountTest, DeadDaemonLeavesAFailingMountUntilTeardown) {
 
 TEST_F(MountTest, DeathDuringAnInvalidationFailsThePendingRead) {
   const auto mount = *Mount::create(directory);
-  const ChildProcess daemon([&] { die_during_invalidation(mount->take_device()); });
-  mount->close_device();
+  const ChildProcess daemon(
+      [&] { die_during_invalidation(mount->take_descriptors(), /*is_read_mount=*/false); });
+  mount->close_descriptors();
   const FileDescriptor file(::open((directory / "file").c_str(), O_RDONLY));
   ASSERT_TRUE(file);
   char byte = 0;
@@ -99,16 +103,36 @@ TEST_F(MountTest, DeathDuringAnInvalidationFailsThePendingRead) {
   EXPECT_EQ(get_open_error(), ENOTCONN);
 }
 
+// A detached mount has no path by which to abort it.
+TEST_F(MountTest, DeathDuringAnInvalidationFailsThePendingReadOfTheReadMount) {
+  const auto mount = *Mount::create(directory, /*has_read_mount=*/true);
+  const ChildProcess daemon([&] {
+    MountDescriptors descriptors = mount->take_descriptors();
+    ::dup2(descriptors.read_root.get(), STDIN_FILENO);
+    ::raise(SIGSTOP);
+    die_during_invalidation(std::move(descriptors), /*is_read_mount=*/true);
+  });
+  mount->close_descriptors();
+  daemon.wait_until_stopped();
+  const FileDescriptor root(::open(fmt::format("/proc/{}/fd/0", daemon.get_id()).c_str(), O_PATH));
+  ::kill(daemon.get_id(), SIGCONT);
+  const FileDescriptor file(::openat(root.get(), "file", O_RDONLY));
+  ASSERT_TRUE(file);
+  char byte = 0;
+  EXPECT_EQ(::read(file.get(), &byte, 1), -1);
+  EXPECT_EQ(::openat(root.get(), "other", O_RDONLY), -1);
+}
+
 TEST_F(MountTest, UnmountsABusyMountOfAPausedDaemonAndRestoresTheMode) {
   std::filesystem::create_directory(directory);
   const perms mode = std::filesystem::status(directory).permissions();
   auto mount = *Mount::create(directory);
   const ChildProcess daemon([&] {
-    const FileDescriptor device = mount->take_device();
+    const MountDescriptors descriptors = mount->take_descriptors();
     mount.reset();
     ::raise(SIGSTOP);
   });
-  mount->close_device();
+  mount->close_descriptors();
   daemon.wait_until_stopped();
   const FileDescriptor user(::open(directory.c_str(), O_PATH));
   ASSERT_TRUE(is_mount_point(directory));

@@ -13,7 +13,7 @@ class CallerInspector {
   explicit CallerInspector(ThreadedExecutor& executor) : executor_(executor), threads_(executor) {}
 
   Status start_threads() {
-    return threads_.start_threads(-1, [] { return 0; });
+    return threads_.start_threads({}, [] { return 0; });
   }
 
   /// Returns `query()`, which must own its data.

@@ -12,7 +12,7 @@
 namespace mayfly {
 
 // The system calls are raw because ThreadSanitizer's wrappers assume one table for all threads.
-void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
+void close_other_descriptors(const std::vector<int>& kept_descriptors) {
   const long listing = ::syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/fd", O_DIRECTORY);
   dirent64 entry = {};
   while (::syscall(SYS_getdents64, listing, &entry, sizeof(entry)) > 0) {

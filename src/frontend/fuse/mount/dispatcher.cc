@@ -7,17 +7,11 @@
 
 #include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/reopen_interface.h"
+#include "frontend/fuse/mount/session.h"
 #include "frontend/fuse/operations/lock_conversion.h"
 
 namespace mayfly {
 namespace {
-
-/// The limit on readaheads, writebacks and releases in flight. With the default of 12, a few that
-/// wait for a failed node would hold up the rest.
-constexpr unsigned kMaxBackgroundRequests = 256;
-
-/// The coroutine frames and messages of a request, which may wait for a lock or a failed node.
-constexpr uint64_t kRequestBytes = 5 * kKiB;
 
 /// Returns the file whose attributes in `result` the kernel must not adopt, if any.
 template <typename Reply>
@@ -146,8 +140,7 @@ void configure_connection(void* dispatcher, fuse_conn_info* connection) {
     // Otherwise io_uring continues a short read at its original offset.
     connection->want |= FUSE_CAP_ASYNC_DIO;
   }
-  connection->max_write = std::min<unsigned>(connection->max_write, kMaxIoSize);
-  connection->max_background = kMaxBackgroundRequests;
+  limit_requests(*connection);
 }
 
 /// `handle` is set for `ftruncate`.

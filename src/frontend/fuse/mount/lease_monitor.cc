@@ -19,11 +19,13 @@ Task<> wait_for_expiry(Executor& executor, const Membership& membership) {
 
 }  // namespace
 
-Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page_cache) {
+Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page_cache,
+                     LeaseObserver* observer) {
   while (true) {
     const LeaseId lease = membership.get_lease_id();
     co_await wait_for_expiry(executor, membership);
     if (!membership.has_lease()) page_cache.drop_all_pages(/*keeps_writable_mappings=*/true);
+    if (!membership.has_lease() && observer != nullptr) observer->drop_all_pages();
     TimePoint deadline = executor.get_time() + kMappedPageDropDelay;
     while (!membership.has_lease()) {
       if (executor.get_time() >= deadline) {
@@ -37,7 +39,9 @@ Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page
     }
     page_cache.resume_writebacks();
     // After an eviction, the restoration of each hold revalidates its file.
-    if (membership.get_lease_id() == lease) executor.spawn(page_cache.revalidate_readable_files());
+    if (membership.get_lease_id() != lease) continue;
+    executor.spawn(page_cache.revalidate_readable_files());
+    if (observer != nullptr) executor.spawn(observer->revalidate_files());
   }
 }
 

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fuse.h>
+#include <linux/fuse.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -62,6 +64,16 @@ class StandardErrorCapture {
   FileDescriptor output_{::memfd_create("mount-errors", MFD_CLOEXEC)};
 };
 
+FileDescriptor open_fuse_device() {
+  return FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
+}
+
+Status attach_clone(const FuseConnection& connection) {
+  auto device = static_cast<uint32_t>(connection.device.get());
+  if (::ioctl(connection.clone.get(), FUSE_DEV_IOC_CLONE, &device) == 0) return {};
+  return make_system_error(errno, "cannot clone the FUSE device");
+}
+
 Error make_busy_error(const std::filesystem::path& directory) {
   return make_error(EBUSY,
                     "{0} is already a mount point: choose another directory, or, if no store "
@@ -82,7 +94,7 @@ Result<std::filesystem::path> resolve_directory(const std::filesystem::path& dir
 }  // namespace
 
 Status check_fuse_access() {
-  if (!FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC))) {
+  if (!open_fuse_device()) {
     Error error = make_system_error(errno, "cannot open /dev/fuse");
     error.message += fmt::format(
         "; ask an administrator to run '{}', or start the container with '--device /dev/fuse'",
@@ -98,35 +110,29 @@ Status check_fuse_access() {
 Mount::Mount(std::filesystem::path directory)
     : directory_(std::move(directory)), source_name_(generate_source_name()) {}
 
-Result<std::unique_ptr<Mount>> Mount::create(const std::filesystem::path& directory) {
+Result<std::unique_ptr<Mount>> Mount::create(const std::filesystem::path& directory,
+                                             bool has_read_mount) {
   RETURN_IF_ERROR(check_fuse_access());
   ASSIGN_OR_RETURN(std::filesystem::path path, resolve_directory(directory));
   std::unique_ptr<Mount> mount(new Mount(std::move(path)));
   ASSIGN_OR_RETURN(const FileDescriptor lock, mount->create_and_lock_directory());
   RETURN_IF_ERROR(mount->prepare_directory());
-  ASSIGN_OR_RETURN(mount->watchdog_, MountWatchdog::start(mount->directory_));
-  RETURN_IF_ERROR(mount->attach_device());
+  RETURN_IF_ERROR(mount->create_connections(&Mount::mount_with_libfuse, has_read_mount));
+  // fusermount3 needs write permission, so the mode changes only now.
+  if (::fchmod(mount->covered_directory_.get(), 0) != 0) {
+    return make_system_error(errno, "cannot change the mode of " + mount->directory_.string());
+  }
   return mount;
 }
 
 Result<std::unique_ptr<Mount>> Mount::cover_dead_mount(const std::filesystem::path& directory) {
-  const std::string context = "cannot mount over the dead mount " + directory.string();
   std::unique_ptr<Mount> mount(new Mount(resolve_mount_path(directory)));
-  ASSIGN_OR_RETURN(mount->watchdog_, MountWatchdog::start(mount->directory_));
-  mount->device_.reset(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
-  if (!mount->device_) return make_system_error(errno, context);
-  const std::string options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
-                                          mount->device_.get(), S_IFDIR, ::getuid(), ::getgid());
-  if (::mount(mount->source_name_.c_str(), mount->directory_.c_str(), "fuse.mayfly",
-              MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()) != 0) {
-    return make_system_error(errno, context);
-  }
-  mount->should_unmount_ = true;
+  RETURN_IF_ERROR(mount->create_connections(&Mount::mount_directly, /*has_read_mount=*/true));
   return mount;
 }
 
 Mount::~Mount() {
-  device_.reset();
+  descriptors_ = {};
   if (should_unmount_) watchdog_->request_unmount();
   watchdog_.reset();
   if (has_created_directory_ && ::rmdir(directory_.c_str()) == 0) return;
@@ -139,14 +145,14 @@ void Mount::abandon() {
   covered_directory_.reset();
 }
 
-FileDescriptor Mount::take_device() {
-  watchdog_->become_daemon();
+MountDescriptors Mount::take_descriptors() {
+  descriptors_.notifier_pipe = watchdog_->become_daemon();
   abandon();
-  return std::move(device_);
+  return std::move(descriptors_);
 }
 
-void Mount::close_device() {
-  device_.reset();
+void Mount::close_descriptors() {
+  descriptors_ = {};
   watchdog_->become_supervisor();
 }
 
@@ -182,24 +188,52 @@ Status Mount::prepare_directory() {
   return {};
 }
 
-Status Mount::attach_device() {
-  // fusermount3 may still complete the mount after this process has been killed.
-  const FileDescriptor postponement = watchdog_->postpone_unmount();
+Result<FileDescriptor> Mount::mount_with_libfuse(bool is_read_only) const {
   const StandardErrorCapture capture;
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
   const __lsan::ScopedDisabler disabler;  // libfuse 3.14 leaks its parsed options.
 #endif
-  const std::string options = fmt::format("fsname={},{}", source_name_, kMountOptions);
-  device_.reset(::fuse_open_channel(directory_.c_str(), options.c_str()));
-  if (!device_) {
-    return make_error(EIO, "cannot mount over {}: {}", directory_.string(), capture.read_output());
+  const std::string options =
+      fmt::format("fsname={},{},{}", source_name_, kMountOptions, is_read_only ? "ro" : "rw");
+  FileDescriptor device(::fuse_open_channel(directory_.c_str(), options.c_str()));
+  if (device) return device;
+  return make_error(EIO, "cannot mount over {}: {}", directory_.string(), capture.read_output());
+}
+
+Result<FileDescriptor> Mount::mount_directly(bool is_read_only) const {
+  const std::string context = "cannot mount over the dead mount " + directory_.string();
+  FileDescriptor device = open_fuse_device();
+  if (!device) return make_system_error(errno, context);
+  const std::string options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
+                                          device.get(), S_IFDIR, ::getuid(), ::getgid());
+  const unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOATIME | (is_read_only ? MS_RDONLY : 0);
+  if (::mount(source_name_.c_str(), directory_.c_str(), "fuse.mayfly", flags, options.c_str()) != 0)
+    return make_system_error(errno, context);
+  return device;
+}
+
+/// The read mount is detached at once, and lives through descriptors. Until then the watchdog
+/// guards it like the main one.
+Status Mount::create_connections(MountFunction mount_device, bool has_read_mount) {
+  descriptors_.main.clone = open_fuse_device();
+  if (has_read_mount) descriptors_.read.clone = open_fuse_device();
+  ASSIGN_OR_RETURN(watchdog_, MountWatchdog::start(directory_, {descriptors_.main.clone.get(),
+                                                                descriptors_.read.clone.get()}));
+  // fusermount3 may still complete a mount after this process has been killed.
+  const FileDescriptor postponement = watchdog_->postpone_unmount();
+  const auto connect = [&](FuseConnection& connection, bool is_read_only) -> Status {
+    ASSIGN_OR_RETURN(connection.device, (this->*mount_device)(is_read_only));
+    should_unmount_ = true;
+    return attach_clone(connection);
+  };
+  if (has_read_mount) {
+    RETURN_IF_ERROR(connect(descriptors_.read, /*is_read_only=*/true));
+    descriptors_.read_root.reset(::open(directory_.c_str(), O_PATH | O_CLOEXEC));
+    if (!descriptors_.read_root || !detach_mount(directory_))
+      return make_error(EIO, "cannot detach the read mount from {}", directory_.string());
+    should_unmount_ = false;
   }
-  should_unmount_ = true;
-  // fusermount3 needs write permission, so the mode changes only now.
-  if (::fchmod(covered_directory_.get(), 0) != 0) {
-    return make_system_error(errno, "cannot change the mode of " + directory_.string());
-  }
-  return {};
+  return connect(descriptors_.main, /*is_read_only=*/false);
 }
 
 }  // namespace mayfly

@@ -5,6 +5,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "frontend/fuse/mount/mount_descriptors.h"
 
 namespace mayfly {
 
@@ -15,18 +16,20 @@ Status check_fuse_access();
 
 /// A mount of type fuse.mayfly that only the current user can enter. It belongs to a node's
 /// supervisor, which must have no threads. The supervisor forks the daemon; the child then calls
-/// `take_device` and the parent `close_device`.
+/// `take_descriptors` and the parent `close_descriptors`.
 ///
 /// Calls on the mount wait until the daemon serves them, and fail with ENOTCONN once it has died.
 /// If the supervisor is killed, the mount is abandoned, and surviving programs get errors: a child
 /// process unmounts, and the directory keeps mode 0. Root ignores modes, so its dead mount stays.
 class Mount {
  public:
-  /// Calls `check_fuse_access`, creates `directory` if it is missing, and mounts over it.
-  static Result<std::unique_ptr<Mount>> create(const std::filesystem::path& directory);
+  /// Calls `check_fuse_access`, creates `directory` if it is missing, and mounts over it. With
+  /// `has_read_mount`, it first creates the connection of a `ReadMount` there.
+  static Result<std::unique_ptr<Mount>> create(const std::filesystem::path& directory,
+                                               bool has_read_mount = false);
 
-  /// Mounts on top of the dead mount at `directory`, which stays beneath. Needs root, because
-  /// fusermount3 refuses a directory whose `stat` fails.
+  /// Mounts on top of the dead mount at `directory`, which stays beneath, and creates a read mount.
+  /// Needs root, because fusermount3 refuses a directory whose `stat` fails.
   static Result<std::unique_ptr<Mount>> cover_dead_mount(const std::filesystem::path& directory);
 
   /// Unmounts without waiting for the daemon or for open files. Then removes the directory if
@@ -36,11 +39,11 @@ class Mount {
   /// Makes the destructor leave the directory as a killed supervisor does.
   void abandon();
 
-  /// Returns the device for `FuseServer`. This process's destructor does nothing afterwards.
-  FileDescriptor take_device();
+  /// Returns the argument of `FuseServer`. This process's destructor does nothing afterwards.
+  MountDescriptors take_descriptors();
 
-  /// Closes the supervisor's copy of the device, which would make a dead daemon's mount hang.
-  void close_device();
+  /// Closes the supervisor's copies, which would make a dead daemon's mount hang.
+  void close_descriptors();
 
   /// Returns the mount's source in /proc/self/mountinfo. It is unique, and clients take it as the
   /// name of the daemon's socket.
@@ -53,7 +56,10 @@ class Mount {
 
   Result<FileDescriptor> create_and_lock_directory();
   Status prepare_directory();
-  Status attach_device();
+  using MountFunction = Result<FileDescriptor> (Mount::*)(bool is_read_only) const;
+  Result<FileDescriptor> mount_with_libfuse(bool is_read_only) const;
+  Result<FileDescriptor> mount_directly(bool is_read_only) const;
+  Status create_connections(MountFunction mount_device, bool has_read_mount);
 
   std::filesystem::path directory_;
   std::string source_name_;
@@ -61,7 +67,7 @@ class Mount {
   bool should_unmount_ = false;
   FileDescriptor covered_directory_;
   mode_t covered_mode_ = 0;
-  FileDescriptor device_;
+  MountDescriptors descriptors_;
   std::unique_ptr<MountWatchdog> watchdog_;
 };
 

@@ -22,6 +22,12 @@ int invalidate_range(int device, FileRange range) {
   return send_message(device, {.error = FUSE_NOTIFY_INVAL_INODE}, view_bytes(invalidation));
 }
 
+int invalidate_entry(int device, uint64_t node, std::string name, uint32_t flags) {
+  const fuse_notify_inval_entry_out entry = {node, static_cast<uint32_t>(name.size()), flags};
+  return send_message(device, {.error = FUSE_NOTIFY_INVAL_ENTRY}, view_bytes(entry),
+                      {name.data(), name.size() + 1});
+}
+
 /// With ENOENT the kernel has already dropped the inode.
 Status convert_code(int code) {
   if (code == 0 || code == ENOENT) return {};
@@ -30,8 +36,13 @@ Status convert_code(int code) {
 
 }  // namespace
 
-Status Notifier::start_threads() {
-  return threads_.start_threads(device_, [] { return 0; });
+Status Notifier::start_threads(int notifier_pipe) {
+  return threads_.start_threads({device_, notifier_pipe}, [] { return 0; });
+}
+
+Status Notifier::start_reply_threads(int device) {
+  reply_device_ = device;
+  return reply_threads_.start_threads({device}, [] { return 0; });
 }
 
 Task<Status> Notifier::invalidate_pages(FileRange range, uint64_t minimum_size) {
@@ -55,15 +66,25 @@ Task<bool> Notifier::wait_for_directory_lock(uint64_t node, std::string name) {
   constexpr uint32_t kExpireOnlyFlag = 1;
   const bool has_flag = is_kernel_at_least("6.2");
   if (!has_flag) name = "/";
-  PrivateThreads::Operation notify = [device = device_, node, name, has_flag]() mutable {
-    const fuse_notify_inval_entry_out entry = {node, static_cast<uint32_t>(name.size()),
-                                               has_flag ? kExpireOnlyFlag : 0};
-    return send_message(device, {.error = FUSE_NOTIFY_INVAL_ENTRY}, view_bytes(entry),
-                        {name.data(), name.size() + 1});
+  PrivateThreads::Operation notify = [device = device_, node, name, has_flag] {
+    return invalidate_entry(device, node, name, has_flag ? kExpireOnlyFlag : 0);
   };
   const int code = co_await threads_.run_operation(std::move(notify));
   co_return code == 0 || !has_flag;
 }
+
+Task<std::vector<bool>> Notifier::drop_entries(uint64_t node, std::vector<std::string> names) {
+  const auto was_found = std::make_shared<std::vector<bool>>();
+  PrivateThreads::Operation notify = [device = device_, node, names = std::move(names), was_found] {
+    for (const std::string& name : names)
+      was_found->push_back(invalidate_entry(device, node, name, 0) == 0);
+    return 0;
+  };
+  co_await threads_.run_operation(std::move(notify));
+  co_return std::move(*was_found);
+}
+
+bool Notifier::has_inode(FileId file) const { return invalidate_range(device_, {file}) == 0; }
 
 Task<Result<Page>> Notifier::retrieve_page(FileId file, uint64_t offset) {
   const fuse_notify_retrieve_out request = {.notify_unique = ++last_retrieval_id_,
@@ -82,12 +103,12 @@ Task<Result<Page>> Notifier::retrieve_page(FileId file, uint64_t offset) {
 }
 
 Task<> Notifier::send_blocking_reply(uint64_t request_id, int code, std::vector<std::byte> bytes) {
-  PrivateThreads::Operation send_reply = [device = device_, request_id, code,
+  PrivateThreads::Operation send_reply = [device = reply_device_, request_id, code,
                                           bytes = std::move(bytes)]() mutable {
     return send_message(device, {.error = -code, .unique = request_id},
                         {bytes.data(), bytes.size()});
   };
-  co_await threads_.run_operation(std::move(send_reply));
+  co_await reply_threads_.run_operation(std::move(send_reply));
 }
 
 void Notifier::invalidate_attributes(FileId file) const { invalidate_range(device_, {file}); }

@@ -10,15 +10,21 @@
 namespace mayfly {
 
 /// Sends the notifications of FUSE. Destroy it after the executor has stopped.
-///
-/// If the daemon dies during a notification, its thread keeps the device open, and the mount hangs
-/// until `MountWatchdog` aborts the connection.
 class Notifier final : public KernelPages {
  public:
-  Notifier(ThreadedExecutor& executor, int device)
-      : executor_(executor), device_(device), threads_(executor) {}
+  /// See `FuseConnection::clone`.
+  Notifier(ThreadedExecutor& executor, FileDescriptor clone)
+      : executor_(executor),
+        clone_(std::move(clone)),
+        threads_(executor),
+        reply_threads_(executor) {}
 
-  Status start_threads();
+  /// See `MountDescriptors::notifier_pipe`.
+  Status start_threads(int notifier_pipe);
+
+  /// Enables `send_blocking_reply`. The kernel accepts a reply only from the `device` that has read
+  /// its request.
+  Status start_reply_threads(int device);
 
   Task<Status> invalidate_pages(FileRange range, uint64_t minimum_size) override;
   Task<Result<Page>> retrieve_page(FileId file, uint64_t offset) override;
@@ -27,6 +33,12 @@ class Notifier final : public KernelPages {
   /// Returns once each call that has looked up `name` under the lock of the directory `node` has
   /// released that lock. The result is true if that also holds for the other names.
   Task<bool> wait_for_directory_lock(uint64_t node, std::string name);
+
+  /// Drops the cached `names` of the directory `node`, and returns whether it has found each.
+  Task<std::vector<bool>> drop_entries(uint64_t node, std::vector<std::string> names);
+
+  /// As `invalidate_attributes`. Returns whether the kernel has the inode.
+  bool has_inode(FileId file) const;
 
   /// Has the changes of this object and of `PrivateFiles`.
   KernelSizes& get_sizes() { return sizes_; }
@@ -46,8 +58,11 @@ class Notifier final : public KernelPages {
   Task<Status> run_notification(PrivateThreads::Operation operation);
 
   ThreadedExecutor& executor_;
-  const int device_;
+  const FileDescriptor clone_;
+  const int device_ = clone_.get();
+  int reply_device_ = -1;
   PrivateThreads threads_;
+  PrivateThreads reply_threads_;
   KernelSizes sizes_;
   absl::flat_hash_map<uint64_t, Retrieval*> retrievals_;  ///< By the id in the notification.
   uint64_t last_retrieval_id_ = 0;

@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
+#include "frontend/fuse/mount/kernel_attributes.h"
 #include "frontend/fuse/mount/message.h"
 #include "fs/api/posix_attributes.h"
 
@@ -94,30 +95,7 @@ int probe_ranges(int descriptor, std::span<const FileRange> ranges) {
 }
 
 fuse_attr make_attributes(uint64_t node) {
-  const mode_t type = node == kDirectoryNode ? S_IFDIR : S_IFREG;
-  return {.ino = get_inode_number({node}),
-          .mode = type | S_IRWXU,
-          .nlink = 1,
-          .uid = ::geteuid(),
-          .gid = ::getegid()};
-}
-
-fuse_attr convert_attributes(const Attributes& attributes) {
-  const struct stat status = make_stat(attributes, {::geteuid(), ::getegid()});
-  return {.ino = status.st_ino,
-          .size = attributes.size,
-          .blocks = static_cast<uint64_t>(status.st_blocks),
-          .atime = static_cast<uint64_t>(status.st_atim.tv_sec),
-          .mtime = static_cast<uint64_t>(status.st_mtim.tv_sec),
-          .ctime = static_cast<uint64_t>(status.st_ctim.tv_sec),
-          .atimensec = static_cast<uint32_t>(status.st_atim.tv_nsec),
-          .mtimensec = static_cast<uint32_t>(status.st_mtim.tv_nsec),
-          .ctimensec = static_cast<uint32_t>(status.st_ctim.tv_nsec),
-          .mode = status.st_mode,
-          .nlink = attributes.link_count,
-          .uid = status.st_uid,
-          .gid = status.st_gid,
-          .blksize = static_cast<uint32_t>(status.st_blksize)};
+  return make_placeholder_attributes(node, node == kDirectoryNode ? S_IFDIR : S_IFREG);
 }
 
 }  // namespace
@@ -137,7 +115,7 @@ int PrivateFiles::AttributeLoads::run_operation(AttributesFunction fetch_attribu
 Status PrivateFiles::start_threads(const std::filesystem::path& mount_directory) {
   // No entry has so long a name.
   const std::filesystem::path path = mount_directory / std::string(kMaxNameLength + 1, '.');
-  return threads_.start_threads(-1, [&] {
+  return threads_.start_threads({}, [&] {
     directory_ = static_cast<int>(::syscall(SYS_openat, AT_FDCWD, path.c_str(), O_PATH));
     if (directory_ < 0) return errno;
     struct statx status = {};

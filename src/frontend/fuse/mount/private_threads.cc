@@ -45,20 +45,21 @@ PrivateThreads::~PrivateThreads() {
   state_->changed.notify_all();
 }
 
-Status PrivateThreads::start_threads(int kept_descriptor, Operation initialize) {
+Status PrivateThreads::start_threads(std::vector<int> kept_descriptors, Operation initialize) {
   constexpr std::string_view kContext = "cannot start the threads that update the page cache";
   completion_event_.reset(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!completion_event_) return make_system_error(errno, kContext);
   state_->completion_event = completion_event_.get();
+  kept_descriptors.push_back(completion_event_.get());
 
   std::promise<int> started;
   std::future<int> start_code = started.get_future();
-  std::thread([state = state_, kept_descriptor, initialize = std::move(initialize),
+  std::thread([state = state_, kept_descriptors, initialize = std::move(initialize),
                started = std::move(started)]() mutable {
     state->thread_ids[0] = ::gettid();
     int code = ::unshare(CLONE_FILES) == 0 ? 0 : errno;
     if (code == 0) {
-      close_other_descriptors({kept_descriptor, state->completion_event});
+      close_other_descriptors(kept_descriptors);
       code = initialize();
     }
     if (code == 0) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "runtime/executor/threaded_executor.h"
@@ -30,9 +31,9 @@ class PrivateThreads {
   explicit PrivateThreads(ThreadedExecutor& executor);
   ~PrivateThreads();
 
-  /// Starts the first thread, whose table inherits only `kept_descriptor` (or -1), and waits until
+  /// Starts the first thread, whose table inherits only `kept_descriptors`, and waits until
   /// it has run `initialize`.
-  Status start_threads(int kept_descriptor, Operation initialize);
+  Status start_threads(std::vector<int> kept_descriptors, Operation initialize);
 
   /// Returns the result of `operation`. Runs on the executor.
   Task<int> run_operation(Operation operation);

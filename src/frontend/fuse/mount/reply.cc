@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 
+#include "frontend/fuse/mount/kernel_attributes.h"
 #include "frontend/fuse/operations/listing_offset.h"
 #include "frontend/fuse/operations/lock_conversion.h"
 #include "fs/api/posix_attributes.h"
@@ -22,10 +23,12 @@ struct stat make_stat(const Attributes& attributes) {
   return make_stat(attributes, owner);
 }
 
-/// Both timeouts stay 0: the kernel would serve a stale name or stale attributes until they expire,
+/// The timeouts stay 0: the kernel would serve a stale name or stale attributes until they expire,
 /// and it starts them only when the calling thread runs again.
 fuse_entry_param make_entry(const EntryReply& reply) {
-  return {.ino = reply.node, .attr = make_stat(reply.attributes)};
+  return {.ino = reply.node,
+          .attr = make_stat(reply.attributes),
+          .entry_timeout = reply.is_permanent ? double{kUnlimitedSeconds} : 0};
 }
 
 std::vector<iovec> make_io_vector(const ReadReply& reply) {
@@ -60,7 +63,8 @@ void send_errno(fuse_req_t request, int code) {
 uint32_t encode_open_flags(const OpenReply& reply) {
   // FOPEN_PARALLEL_DIRECT_WRITES would deadlock: an open by `PrivateFiles` waits in the kernel for
   // such writes, whose replies can wait for that open.
-  return (reply.drops_pages ? 0 : FOPEN_KEEP_CACHE) | (reply.is_direct ? FOPEN_DIRECT_IO : 0);
+  return (reply.drops_pages ? 0 : FOPEN_KEEP_CACHE) | (reply.is_direct ? FOPEN_DIRECT_IO : 0) |
+         (reply.skips_flush ? FOPEN_NOFLUSH : 0);
 }
 
 size_t get_encoded_size(const DirectoryEntry& entry) {

@@ -14,8 +14,9 @@ namespace mayfly {
 
 struct EntryReply {
   Attributes attributes;
-  uint64_t node = 0;         ///< See `DirectoryNodes`.
-  bool needs_alias = false;  ///< See `MovedFiles`.
+  uint64_t node = 0;          ///< See `DirectoryNodes`.
+  bool needs_alias = false;   ///< See `MovedFiles`.
+  bool is_permanent = false;  ///< The name never changes its meaning.
 };
 
 struct SymlinkReply {
@@ -27,6 +28,7 @@ struct OpenReply {
   bool is_direct = false;  ///< `read` and `write` bypass the page cache.
   /// Enterprise Linux before 8.10 keeps the pages after O_TRUNC unless the reply drops them.
   bool drops_pages = false;
+  bool skips_flush = false;  ///< Before Linux 5.16, FLUSH is sent all the same.
 };
 
 uint32_t encode_open_flags(const OpenReply& reply);

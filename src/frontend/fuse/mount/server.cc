@@ -9,10 +9,13 @@
 
 #include "base/kernel_version.h"
 #include "frontend/fuse/mount/dispatcher.h"
+#include "frontend/fuse/mount/id_directory.h"
 #include "frontend/fuse/mount/lease_monitor.h"
 #include "frontend/fuse/mount/message.h"
 #include "frontend/fuse/mount/private_files.h"
 #include "frontend/fuse/mount/reopened_files.h"
+#include "frontend/fuse/mount/session.h"
+#include "frontend/fuse/read_mount/read_mount.h"
 #include "fs/cache/file_cache.h"
 
 namespace mayfly {
@@ -70,11 +73,11 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher
 class SessionServer final : public FuseServer {
  public:
   SessionServer(ThreadedExecutor& executor, FileSystem& file_system, ClientMemory& client_memory,
-                int device, const MemoryBudget& budget)
+                int device, FileDescriptor clone, const MemoryBudget& budget)
       : channel_(executor, device,
                  budget.front_end_bytes - budget.front_end_bytes / kNodeMemoryDivisor,
                  std::bind_front(&SessionServer::process_message, this)),
-        notifier_(executor, device),
+        notifier_(executor, std::move(clone)),
         private_files_(executor, device, notifier_),
         page_cache_(
             executor, file_system, notifier_, private_files_, budget.mapped_page_bytes,
@@ -91,6 +94,7 @@ class SessionServer final : public FuseServer {
         write_calls_(file_system, page_cache_, private_files_, notifier_.get_sizes(), inspector_),
         files_(file_system, resolver_, page_cache_, &inspector_, &write_calls_),
         reopened_files_(executor, device, files_),
+        id_directory_(executor, device, file_system, page_cache_, notifier_),
         direct_reads_(executor, file_system, files_, page_cache_, notifier_, inspector_),
         write_guard_(file_system, files_, write_calls_, names_, page_cache_, private_files_,
                      inspector_),
@@ -103,28 +107,18 @@ class SessionServer final : public FuseServer {
             notifier_,
             {file_system, page_cache_, resolver_, names_, files_, read_guard_, write_guard_}} {}
 
-  Status start_session(FileDescriptor device, const std::filesystem::path& directory) {
-    RETURN_IF_ERROR(notifier_.start_threads());
+  Status start_session(MountDescriptors& descriptors, const std::filesystem::path& directory) {
+    RETURN_IF_ERROR(notifier_.start_threads(descriptors.notifier_pipe));
+    RETURN_IF_ERROR(notifier_.start_reply_threads(descriptors.main.device.get()));
     RETURN_IF_ERROR(inspector_.start_threads());
     resolver_.get_moved_files().set_kernel_entries(
         {std::bind_front(&SessionServer::wait_for_directory_lock, this),
          [this](const EntryName& entry) {
            return nodes_.may_have_entry(entry.directory, entry.name);
          }});
-    const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
     page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));
-    const fuse_custom_io io = {.writev = write_reply,
-                               .read = [](int descriptor, void* buffer, size_t size, void*) {
-                                 return ::read(descriptor, buffer, size);
-                               }};
-    fuse_args arguments = {};
-    ::fuse_opt_add_arg(&arguments, "mayfly");
-    session_.reset(::fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &dispatcher_));
-    ::fuse_opt_free_args(&arguments);
-    if (!session_ || ::fuse_session_custom_io(session_.get(), &io, device.get()) != 0) {
-      return make_error(EIO, "cannot create the FUSE session");
-    }
-    device.release();  // The session closes it.
+    ASSIGN_OR_RETURN(session_, create_session(std::move(descriptors.main.device),
+                                              make_fuse_callbacks(), &dispatcher_, write_reply));
     RETURN_IF_ERROR(channel_.start_reading());
     RETURN_IF_ERROR(private_files_.start_threads(directory));
     files_.set_mount_device(private_files_.get_mount_device());
@@ -132,12 +126,26 @@ class SessionServer final : public FuseServer {
     return {};
   }
 
-  FileCache::MountHandler make_mount_handler() {
-    return std::bind_front(&PageCache::update_mount, &page_cache_);
+  Status start_read_mount(const ReadMount::Components& components, MountDescriptors& descriptors,
+                          const std::filesystem::path& directory) {
+    if (!descriptors.read.device) return {};
+    ASSIGN_OR_RETURN(FileDescriptor id_directory, IdDirectory::open_directory(directory));
+    ASSIGN_OR_RETURN(read_mount_,
+                     ReadMount::create(components, descriptors, std::move(id_directory)));
+    return {};
+  }
+
+  Task<MountState> update_mounts(MountUpdate update) {
+    const bool has_read_nodes = read_mount_ && co_await read_mount_->update_mount(update);
+    MountState state = co_await page_cache_.update_mount(update);
+    state.has_readers |= has_read_nodes;
+    if (read_mount_ && read_mount_->find_handle(update.file)) state.page_extent.reset();
+    co_return state;
   }
 
   PageCache& get_page_cache() { return page_cache_; }
   KernelFiles& get_kernel_files() override { return files_; }
+  ReadMount* get_read_mount() override { return read_mount_.get(); }
 
  private:
   Task<bool> wait_for_directory_lock(EntryName entry) {
@@ -163,17 +171,16 @@ class SessionServer final : public FuseServer {
 
   void process_message(std::span<std::byte> message) {
     if (notifier_.process_message(message) || private_files_.process_message(message) ||
-        reopened_files_.process_message(message))
+        reopened_files_.process_message(message) || id_directory_.process_message(message))
       return;
     if (offers_direct_mappings(message)) {
       if (should_use_direct_reads()) files_.enable_direct_reads();
       should_accept_direct_mappings = true;
     }
-    const fuse_buf buffer = {.size = message.size(), .mem = message.data()};
-    ::fuse_session_process_buf(session_.get(), &buffer);
+    process_request(*session_, message);
   }
 
-  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, ::fuse_session_destroy};
+  FuseSession session_;
   FuseChannel channel_;
   Notifier notifier_;
   PrivateFiles private_files_;
@@ -184,25 +191,32 @@ class SessionServer final : public FuseServer {
   WriteCalls write_calls_;
   FileOperations files_;
   ReopenedFiles reopened_files_;
+  IdDirectory id_directory_;
   DirectReads direct_reads_;
   WriteGuard write_guard_;
   ReadGuard read_guard_{files_, direct_reads_, write_guard_};
   DirectoryNodes nodes_;
   Dispatcher dispatcher_;
+  std::unique_ptr<ReadMount> read_mount_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<FuseServer>> FuseServer::create(
     ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
-    Membership& membership, ClientMemory& client_memory, FileDescriptor device,
+    Membership& membership, ClientMemory& client_memory, MountDescriptors descriptors,
     const std::filesystem::path& directory, const MemoryBudget& budget) {
-  auto server =
-      std::make_unique<SessionServer>(executor, file_system, client_memory, device.get(), budget);
-  RETURN_IF_ERROR(server->start_session(std::move(device), directory));
+  auto server = std::make_unique<SessionServer>(executor, file_system, client_memory,
+                                                descriptors.main.device.get(),
+                                                std::move(descriptors.main.clone), budget);
+  RETURN_IF_ERROR(server->start_session(descriptors, directory));
+  PageCache& page_cache = server->get_page_cache();
+  RETURN_IF_ERROR(server->start_read_mount(
+      {executor, file_system, file_cache, client_memory, page_cache}, descriptors, directory));
   executor.run_callback([&] {
-    file_cache.set_mount_handler(server->make_mount_handler());
-    executor.spawn(monitor_lease(executor, membership, server->get_page_cache()));
+    file_cache.set_mount_handler(std::bind_front(&SessionServer::update_mounts, server.get()));
+    file_cache.set_cached_handles(server->get_read_mount());
+    executor.spawn(monitor_lease(executor, membership, page_cache, server->get_read_mount()));
   });
   return server;
 }

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/file_descriptor.h"
+#include "frontend/fuse/mount/mount_descriptors.h"
 #include "frontend/fuse/operations/kernel_files.h"
 #include "fs/api/file_system.h"
 #include "runtime/executor/threaded_executor.h"
@@ -14,6 +14,7 @@ namespace mayfly {
 class ClientMemory;
 class FileCache;
 class Membership;
+class ReadMount;
 
 /// Serves a `Mount` from a `FileSystem`. The executor's I/O threads read each request, run it as a
 /// task and write its reply.
@@ -22,16 +23,19 @@ class Membership;
 /// with ENOTCONN.
 class FuseServer {
  public:
-  /// Starts serving `device`, which is mounted at `directory`, within the `front_end_bytes` and
+  /// Starts serving the `descriptors` of the mount at `directory`, within the `front_end_bytes` and
   /// `mapped_page_bytes` of `budget`. Call it outside the executor.
   static Result<std::unique_ptr<FuseServer>> create(
       ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
-      Membership& membership, ClientMemory& client_memory, FileDescriptor device,
+      Membership& membership, ClientMemory& client_memory, MountDescriptors descriptors,
       const std::filesystem::path& directory, const MemoryBudget& budget);
 
   virtual ~FuseServer() = default;
 
   virtual KernelFiles& get_kernel_files() = 0;
+
+  /// Returns null if there is none.
+  virtual ReadMount* get_read_mount() = 0;
 };
 
 }  // namespace mayfly

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/kernel_version.h"
+#include "client/protocol/read_names.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 #include "frontend/fuse/operations/allocation_mode.h"
 #include "frontend/fuse/operations/read_destination.h"
@@ -200,6 +201,7 @@ Task<> FileOperations::mark_killed_writer(KernelFile file, ThreadState state, bo
 
 Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   using enum WriterProcesses::FlushCause;
+  if (get_file(info).is_for_mapping) co_return {};
   if (get_file(info).is_read_write) {
     co_await page_cache_.recover_dropped_pages(get_file(info).id);
     co_await page_cache_.check_omitted_tail(get_file(info).id, /*has_inode_lock=*/false);
@@ -258,7 +260,8 @@ bool FileOperations::has_handle(FileId file, FileHandle handle) const {
 
 bool FileOperations::needs_cached_descriptor(KernelFile file) const {
   const bool is_readable = !file.is_writable || file.is_read_write;
-  return is_readable && file.is_direct && (!uses_direct_reads_ || may_be_mapped(file.id));
+  return is_readable && file.is_direct && !file.is_for_mapping &&
+         (!uses_direct_reads_ || may_be_mapped(file.id));
 }
 
 Task<Result<IoctlReply>> FileOperations::write_back_mappings(uint64_t inode_number) {
@@ -289,7 +292,8 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
       .is_writable = access_mode != O_RDONLY,
       .is_read_write = access_mode == O_RDWR,
       .is_append = is_append,
-      .is_direct = uses_direct_reads_ || has_direct_writes || is_requested_direct};
+      .is_direct = uses_direct_reads_ || has_direct_writes || is_requested_direct,
+      .is_for_mapping = (flags & (O_ACCMODE | ipc::kMappingOpenFlags)) == ipc::kMappingOpenFlags};
   files_.emplace(file.handle.value, file);
   const bool is_empty =
       (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));
@@ -301,6 +305,9 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
   if (write_calls_ != nullptr) write_calls_->add_handle(file, opened.attributes.size, is_empty);
   if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);
   if (has_emptied_file) writers_.record_emptying(file.handle);
+  // The kernel refuses to map a direct descriptor, or drops all pages first.
+  if (added && file.is_for_mapping)
+    co_return OpenReply{.handle = file.handle.value, .skips_flush = true};
   if (added) co_return OpenReply{file.handle.value, file.is_direct, (flags & O_TRUNC) != 0};
   std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
   co_return added.get_error();

@@ -18,9 +18,10 @@ struct KernelFile {
   FileId id;
   FileHandle handle;
   bool is_writable = false;
-  bool is_read_write = false;  ///< Only such a file can have a writable shared mapping.
-  bool is_append = false;      ///< It was opened with O_APPEND.
-  bool is_direct = false;      ///< `read` and `write` bypass the page cache.
+  bool is_read_write = false;   ///< Only such a file can have a writable shared mapping.
+  bool is_append = false;       ///< It was opened with O_APPEND.
+  bool is_direct = false;       ///< `read` and `write` bypass the page cache.
+  bool is_for_mapping = false;  ///< It was opened with `ipc::kMappingOpenFlags`.
 };
 
 /// Merges the kernel's pages of the files that are open for reading and writing into the store.

@@ -36,6 +36,7 @@ class PageCache {
             LockInspector may_hold_inode_lock = {}, FaultInspector is_in_page_fault = {});
 
   MappedPages& get_mapped_pages() { return mapped_pages_; }
+  PageExtents& get_page_extents() { return page_extents_; }
 
   void set_mapping_inspector(MappingInspector inspector) { may_map_range_ = std::move(inspector); }
 
@@ -257,7 +258,6 @@ class PageCache {
   // In page_cache_leases.cc.
   std::vector<FileId> list_readable_files() const;
   Task<> drop_pages(FilePointer cached);
-  Task<> drop_unlocked_pages(const CachedFile& cached, ByteRange range);
 
   // In page_cache_syncs.cc.
   Task<Status> inspect_tail(FilePointer cached, MappedPages::OmittedTail tail);

@@ -6,6 +6,7 @@
 #include "base/kernel_version.h"
 #include "base/task_group.h"
 #include "frontend/fuse/page_cache/page_cache.h"
+#include "frontend/fuse/page_cache/unlocked_pages.h"
 
 namespace mayfly {
 namespace {
@@ -47,28 +48,13 @@ Task<> PageCache::drop_pages(FilePointer cached) {
   if (may_be_mapped(file)) {
     const Result<std::vector<FileRange>> clean = co_await descriptors_.find_clean_ranges(file);
     for (size_t index = 0; clean && index < clean->size(); ++index)
-      co_await drop_unlocked_pages(*cached, {(*clean)[index].begin, (*clean)[index].end});
+      co_await drop_unlocked_pages(pages_, (*clean)[index], cached->pending_reads);
     // The kernel queues copies of the dirty pages, which are clean from then on.
     if (does_munmap_queue_writebacks()) std::ignore = co_await descriptors_.start_writeback(file);
     if (!find_file(file)) descriptors_.close_file(file);
   }
-  co_await drop_unlocked_pages(*cached, {0, kMaxFileSize});
+  co_await drop_unlocked_pages(pages_, {file, 0, kMaxFileSize}, cached->pending_reads);
   std::ignore = co_await pages_.invalidate_pages({file, 0, kMaxFileSize}, 0);
-}
-
-/// Drops the pages in `range` that no READ has locked.
-Task<> PageCache::drop_unlocked_pages(const CachedFile& cached, ByteRange range) {
-  while (range.begin < range.end) {
-    ByteRange locked = {range.end, range.end};
-    for (const ByteRange read : cached.pending_reads) {
-      if (read.end > range.begin && read.begin < locked.begin) locked = read;
-    }
-    if (range.begin < locked.begin) {
-      std::ignore =
-          co_await pages_.invalidate_pages({cached.validated.id, range.begin, locked.begin}, 0);
-    }
-    range.begin = locked.end;
-  }
 }
 
 Task<> PageCache::delay_writeback(FileId file, std::function<Task<bool>()> is_awaited) {

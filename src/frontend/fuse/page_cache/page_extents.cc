@@ -13,16 +13,24 @@ bool contains_range(ByteRange outer, ByteRange inner) {
   return inner.get_length() == 0 || (outer.begin <= inner.begin && inner.end <= outer.end);
 }
 
+ByteRange align_to_pages(FileRange range) {
+  return {get_page_offset(range.begin), get_page_offset(range.end + get_page_size() - 1)};
+}
+
 }  // namespace
 
 Task<Status> PageExtents::add_pages(FileRange range) {
-  const ByteRange pages = {get_page_offset(range.begin),
-                           get_page_offset(range.end + get_page_size() - 1)};
+  const ByteRange pages = align_to_pages(range);
   ByteRange& extent = extents_.try_emplace(range.file, pages).first->second;
   extent = {std::min(extent.begin, pages.begin), std::max(extent.end, pages.end)};
+  co_return co_await announce_range(range);
+}
+
+Task<Status> PageExtents::announce_range(FileRange range) {
   const auto report = reports_.find(range.file);
   if (report == reports_.end() || report->second.is_void ||
-      contains_range(report->second.extent, pages) || is_bug_planted("pages_not_announced")) {
+      contains_range(report->second.extent, align_to_pages(range)) ||
+      is_bug_planted("pages_not_announced")) {
     co_return {};
   }
   co_return co_await announce_pages(range.file);

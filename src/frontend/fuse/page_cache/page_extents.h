@@ -23,6 +23,9 @@ class PageExtents {
   /// Precedes the request to the store that reads or writes cached pages in `range`.
   Task<Status> add_pages(FileRange range);
 
+  /// As `add_pages`, for the pages of another mount, with which the node reports no extent.
+  Task<Status> announce_range(FileRange range);
+
   /// The kernel has no page of `file` any more.
   void remove_file(FileId file) { extents_.erase(file); }
 
