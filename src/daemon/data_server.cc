@@ -77,8 +77,8 @@ class DataServer {
                                *membership_,
                                fuse_server_->get_kernel_files(),
                                block_memory_.descriptor.get(),
-                               options_.settings.uses_write_behind,
-                               fuse_server_->get_read_mount()};
+                               fuse_server_->get_read_mount(),
+                               &fuse_server_->get_client_mutations()};
     ASSIGN_OR_RETURN(ipc_server_, ipc::Server::create(*executor_, context, mount.get_source_name(),
                                                       get_budget().ipc_bytes));
     RETURN_IF_ERROR(create_s3_server());

@@ -43,13 +43,15 @@ std::optional<MountedFile> find_mounted_file(int descriptor) {
   const int saved_errno = errno;
   MountedFile file{.identity = *identity, .flags = ::fcntl(descriptor, F_GETFL)};
   const int access_mode = file.flags & O_ACCMODE;
-  const bool is_readable = (access_mode == O_RDONLY || access_mode == O_RDWR) &&
-                           ::ioctl(descriptor, kGetHandleCommand, &file.handle) == 0;
+  const bool is_usable =
+      access_mode == O_WRONLY || ((access_mode == O_RDONLY || access_mode == O_RDWR) &&
+                                  ::ioctl(descriptor, kGetHandleCommand, &file.handle) == 0);
   errno = saved_errno;
-  return is_readable ? std::optional(file) : std::nullopt;
+  return is_usable ? std::optional(file) : std::nullopt;
 }
 
 int64_t File::read(std::span<const iovec> segments, int64_t offset) {
+  if ((file_.flags & O_ACCMODE) == O_WRONLY) return kUseMount;
   int64_t length = get_transfer_length(segments);
   if (offset < 0 || length <= 0 || length > static_cast<int64_t>(kMaxFileSize) - offset) {
     return kUseMount;

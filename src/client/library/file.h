@@ -8,11 +8,11 @@ namespace mayfly::client {
 /// Returns the length of a transfer of `segments`, which the kernel's limit may cut, or an error.
 int64_t get_transfer_length(std::span<const iovec> segments);
 
-/// What a readable descriptor of a regular file on a Mayfly mount refers to.
+/// What a descriptor of a regular file on a Mayfly mount refers to.
 struct MountedFile {
   InodeIdentity identity;
-  uint64_t handle = 0;
-  int flags = 0;  ///< Of F_GETFL.
+  uint64_t handle = 0;  ///< 0 with O_WRONLY.
+  int flags = 0;        ///< Of F_GETFL.
 };
 
 /// Returns nothing for any other descriptor. Call it outside a `CallScope`, since it waits for the

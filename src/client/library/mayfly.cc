@@ -9,7 +9,7 @@
 
 #include "client/library/append.h"
 #include "client/library/call_scope.h"
-#include "client/library/file.h"
+#include "client/library/file_writer.h"
 #include "client/library/kernel_reads.h"
 #include "client/library/rename.h"
 #include "frontend/fuse/mount/client_interface.h"
@@ -23,7 +23,8 @@ namespace client = mayfly::client;
 struct mayfly_file {
   const pid_t process = ::getpid();
   FileDescriptor descriptor;
-  std::optional<client::File> shared;  ///< Set if reads can use shared memory.
+  std::optional<client::File> shared;  ///< Set for a regular file of a store, as is `writer`.
+  std::optional<client::FileWriter> writer;
   LIST_ENTRY(mayfly_file) hook = {};
 };
 
@@ -102,7 +103,10 @@ int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file) {
   lock_open_files();
   LIST_INSERT_HEAD(&open_files, &opened, hook);
   unlock_open_files();
-  if (const auto mounted = client::find_mounted_file(descriptor)) opened.shared.emplace(*mounted);
+  if (const auto mounted = client::find_mounted_file(descriptor)) {
+    opened.shared.emplace(*mounted);
+    opened.writer.emplace(*mounted);
+  }
   *file = &opened;
   return 0;
 }
@@ -134,6 +138,12 @@ int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t off
 
 int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset) {
   const int descriptor = get_descriptor(file);
+  if (descriptor >= 0 && file->writer && CallScope::is_available()) {
+    const CallScope scope;
+    const iovec segment = {const_cast<void*>(buffer), length};
+    const int64_t result = file->writer->write(descriptor, {&segment, 1}, offset);
+    if (result != kUseMount) return result;
+  }
   const auto write_bytes = [&](const void* bytes, size_t size) {
     return ::pwrite(descriptor, bytes, size, offset);
   };

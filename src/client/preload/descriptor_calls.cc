@@ -15,6 +15,7 @@
 #include "client/preload/mapping_calls.h"
 #include "client/preload/mapping_writebacks.h"
 #include "client/preload/revalidation.h"
+#include "client/preload/watch_calls.h"
 
 namespace mayfly::preload {
 namespace {
@@ -164,8 +165,16 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
     case SYS_preadv2:
     case SYS_read:
     case SYS_readv:
+    case SYS_pwritev2:
+    case SYS_sendfile:
     case SYS_splice:
+    case SYS_write:
+    case SYS_writev:
       add_offset_user(get_integer(0));
+      if (number == SYS_copy_file_range || number == SYS_splice) add_offset_user(get_integer(2));
+      break;
+    case SYS_inotify_add_watch:
+      announce_watch(AT_FDCWD, std::bit_cast<const char*>(values[1]));
       break;
     default:
       break;

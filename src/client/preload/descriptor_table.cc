@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "client/library/file_writer.h"
 #include "client/preload/interpose.h"
 #include "client/preload/shared_mappings.h"
 
@@ -16,7 +17,8 @@ constexpr int kMaxDescriptorCount = 4096;
 /// Its initial bytes are zero, so it takes no room in the library's file.
 struct Entry {
   std::atomic<bool> is_tracked = false;
-  client::File file;  ///< Replaced under both mutexes, and used under either.
+  client::File file;          ///< Replaced under both mutexes, and used under either.
+  client::FileWriter writer;  ///< As `file`.
   client::SharedMutex file_mutex;
   client::Mutex mutex;  ///< Guards the file offset and the members below.
   uint64_t open_serial = 0;
@@ -68,8 +70,8 @@ void track_descriptor(int descriptor) {
     const std::lock_guard file_lock(entry.file_mutex);
     std::construct_at(&entry.file, *file);
     ++entry.open_serial;
-    // The library does not see `write`.
-    entry.offset_user_count = (file->flags & O_ACCMODE) == O_RDONLY ? 0 : 1;
+    std::construct_at(&entry.writer, *file);
+    entry.offset_user_count = 0;
     entry.is_tracked = true;
   });
 }
@@ -114,11 +116,28 @@ int64_t read_segments(int descriptor, std::span<const iovec> segments,
   return result;
 }
 
+int64_t write_segments(int descriptor, std::span<const iovec> segments,
+                       std::optional<int64_t> offset) {
+  Entry& entry = entries[descriptor];
+  if (offset) {
+    const std::shared_lock lock(entry.file_mutex);
+    return is_entry_current(descriptor) ? entry.writer.write(descriptor, segments, *offset)
+                                        : kUseMount;
+  }
+  const std::lock_guard lock(entry.mutex);
+  if (entry.offset_user_count > 0 || !is_entry_current(descriptor)) return kUseMount;
+  const int64_t begin = ::lseek(descriptor, 0, SEEK_CUR);
+  const int64_t result = entry.writer.write(descriptor, segments, begin);
+  // A direct system call of another thread may have written at the same offset.
+  return result <= 0 || ::lseek(descriptor, result, SEEK_CUR) == begin + result ? result : -EIO;
+}
+
 void release_descriptor(int descriptor) {
   if (!is_tracked(descriptor)) return;
   Entry& entry = entries[descriptor];
   entry.is_tracked = false;
-  const std::lock_guard lock(entry.mutex);  // A read in progress has yet to move the offset.
+  const std::lock_guard lock(entry.mutex);            // A transfer has yet to move the offset.
+  const std::lock_guard file_lock(entry.file_mutex);  // A write must not outlast the FLUSH.
 }
 
 }  // namespace mayfly::preload

@@ -1,7 +1,7 @@
 #pragma once
 
-// The descriptors whose reads may use shared memory. Each is the kernel's own descriptor of the
-// mount, so a call that the library misses is still right. Functions are thread-safe.
+// The descriptors whose reads and writes may use shared memory. Each is the kernel's own descriptor
+// of the mount, so a call that the library misses is still right. Functions are thread-safe.
 
 #include "client/library/file.h"
 
@@ -15,12 +15,12 @@ bool is_tracked(int descriptor);
 /// Returns a number above every tracked descriptor.
 int get_descriptor_limit();
 
-/// Tracks `descriptor`, which the kernel has just opened, if it reads a file of a store.
+/// Tracks `descriptor`, which the kernel has just opened, if it refers to a file of a store.
 void track_descriptor(int descriptor);
 
-/// The library cannot read at the file offset and advance it in one step, as the kernel does. So it
-/// leaves that to the kernel while the offset has another user: a duplicate, another process, or a
-/// system call in progress. The result identifies the open file for `remove_offset_user`.
+/// The library cannot transfer at the file offset and advance it in one step, as the kernel does.
+/// So it leaves that to the kernel while the offset has another user: a duplicate, another process,
+/// or a system call in progress. The result identifies the open file for `remove_offset_user`.
 uint64_t add_offset_user(int descriptor);
 void remove_offset_user(int descriptor, uint64_t open_serial);
 
@@ -41,6 +41,10 @@ void prepare_inheritance();
 /// make the system call.
 int64_t read_segments(int descriptor, std::span<const iovec> segments,
                       std::optional<int64_t> offset);
+
+/// As `read_segments`.
+int64_t write_segments(int descriptor, std::span<const iovec> segments,
+                       std::optional<int64_t> offset);
 
 /// Stops tracking `descriptor`, which the caller then closes or replaces.
 void release_descriptor(int descriptor);

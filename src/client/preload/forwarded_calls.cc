@@ -11,10 +11,11 @@ namespace mayfly::preload {
 namespace {
 
 /// Returns `forward()`, which reads `input` with the size and the pages that the kernel has cached.
-ssize_t copy_current_data(int input, auto forward) {
-  if (!client::is_regular_store_file(input)) return forward();
+ssize_t copy_current_data(int input, int output, auto forward) {
+  const auto copy_data = [&] { return use_kernel_offset(output, forward); };
+  if (!client::is_regular_store_file(input)) return copy_data();
   if (!revalidate_file(input)) return -1;
-  return use_kernel_offset(input, forward);
+  return use_kernel_offset(input, copy_data);
 }
 
 /// Only a Unix socket can pass descriptors.
@@ -38,20 +39,21 @@ MAYFLY_INTERPOSE(int, ftruncate, int descriptor, off_t size) {
 MAYFLY_ALIAS(ftruncate64, ftruncate);
 
 MAYFLY_INTERPOSE(ssize_t, sendfile, int output, int input, off_t* offset, size_t length) {
-  return copy_current_data(input, [&] { return next_sendfile(output, input, offset, length); });
+  return copy_current_data(input, output,
+                           [&] { return next_sendfile(output, input, offset, length); });
 }
 MAYFLY_ALIAS(sendfile64, sendfile);
 
 MAYFLY_INTERPOSE(ssize_t, copy_file_range, int input, off_t* input_offset, int output,
                  off_t* output_offset, size_t length, unsigned flags) {
-  return copy_current_data(input, [&] {
+  return copy_current_data(input, output, [&] {
     return next_copy_file_range(input, input_offset, output, output_offset, length, flags);
   });
 }
 
 MAYFLY_INTERPOSE(ssize_t, splice, int input, off_t* input_offset, int output, off_t* output_offset,
                  size_t length, unsigned flags) {
-  return copy_current_data(input, [&] {
+  return copy_current_data(input, output, [&] {
     return next_splice(input, input_offset, output, output_offset, length, flags);
   });
 }

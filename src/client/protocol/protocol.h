@@ -6,8 +6,8 @@
 // shared regions. Afterwards the socket carries only doorbell bytes, and its end tells the daemon
 // that the client has exited.
 //
-// The only request is a read. A process can be reaped while its request is in progress, so whatever
-// changes the store goes through the mount, where the kernel delays the exit until the reply.
+// Nothing delays the exit of a process whose request is in progress. So a request that changes the
+// store is bound to a descriptor of the mount, whose FLUSH ends it before the process is reaped.
 
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -32,6 +32,10 @@ inline constexpr uint32_t kProtocolVersion = 7;
 
 /// The error code of a request that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;
+
+/// The error codes of a `kWrite` that has had no effect, because of its `flags` or its `handle`.
+inline constexpr int kRepeatWithEpoch = ERESTART;
+inline constexpr int kRepeatWithHandle = ENOTUNIQ;
 
 /// `name` is the source field of the mount in /proc/self/mountinfo.
 inline sockaddr_un make_socket_address(std::string_view name) {
@@ -82,6 +86,9 @@ struct HelloMessage {
 enum class Operation : uint32_t {
   /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer.
   kRead,
+  /// Writes `length` bytes of the buffer. `handle` may be 0, and `flags` is the handle's epoch: see
+  /// `ClientWrite`. `Reply::length` is the handle, or the epoch after `kRepeatWithEpoch`.
+  kWrite,
 };
 
 /// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.

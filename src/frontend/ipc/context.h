@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership/membership.h"
+#include "frontend/fuse/operations/client_mutations.h"
 #include "frontend/fuse/operations/kernel_files.h"
 #include "fs/api/file_system.h"
 
@@ -20,8 +21,8 @@ struct Context {
   const Membership& membership;
   KernelFiles& kernel_files;
   int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
-  bool uses_write_behind = false;  ///< Only a flush or a close then tells the result of a write.
   ReadMount* read_mount = nullptr;
+  ClientMutations* mutations = nullptr;  ///< Without it, all changes use the mount.
 };
 
 }  // namespace mayfly::ipc

@@ -1,5 +1,6 @@
 #include "frontend/ipc/request_handler.h"
 
+#include "frontend/ipc/mutation_requests.h"
 #include "fs/cache/file_cache.h"
 
 namespace mayfly::ipc {
@@ -35,6 +36,8 @@ Task<Reply> handle_request(const Context& context, Request request, std::span<st
   switch (request.operation) {
     case Operation::kRead:
       return serve_read(context, request, buffer);
+    case Operation::kWrite:
+      return serve_write(context, request, buffer);
   }
   return refuse_request();
 }

@@ -51,6 +51,17 @@ void WriterProcesses::add_writer(FileHandle handle, pid_t process) {
   }
 }
 
+std::optional<FileHandle> WriterProcesses::find_only_handle(FileId file, pid_t process) const {
+  std::optional<FileHandle> handle;
+  for (auto item = file_handles_.lower_bound({file, FileHandle()});
+       item != file_handles_.end() && item->first == file; ++item) {
+    const pid_t opener = handles_.at(item->second).opener;
+    if (opener == 0 || (opener == process && handle)) return std::nullopt;
+    if (opener == process) handle = item->second;
+  }
+  return handle;
+}
+
 Task<> WriterProcesses::record_write(FileHandle handle, pid_t thread) {
   add_writer(handle, co_await probe_.get_process_id(thread));
 }

@@ -49,6 +49,12 @@ class WriterProcesses {
 
   Task<> record_write(FileHandle handle, pid_t thread);
 
+  /// As `record_write`, for a known `process`. 0 stands for the handle's opener.
+  void add_writer(FileHandle handle, pid_t process);
+
+  /// Returns the writable handle of `file` that `process` has opened, unless it may have several.
+  std::optional<FileHandle> find_only_handle(FileId file, pid_t process) const;
+
   /// For a write whose request names no thread.
   void record_write_of_opener(FileHandle handle);
 
@@ -98,7 +104,6 @@ class WriterProcesses {
   Task<> add_mapper(FileHandle handle, pid_t process);
   Task<> watch_forked_mapper(std::weak_ptr<const MapperProbe> mapper);
   Handle* find_handle(FileHandle handle);
-  void add_writer(FileHandle handle, pid_t process);
 
   CallerInspector* const inspector_;
   std::atomic<dev_t> mount_device_ = 0;

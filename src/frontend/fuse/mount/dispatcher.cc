@@ -150,6 +150,7 @@ Task<> prepare_attribute_reply(Dispatcher& dispatcher, Attributes& attributes, b
     co_await std::get<FileOperations&>(dispatcher.components).record_truncate(*handle, thread);
   co_await std::get<PageCache&>(dispatcher.components)
       .prepare_forced_reply(attributes, is_truncate);
+  if (is_truncate) std::get<WriteGuard&>(dispatcher.components).finish_truncate(attributes.id);
 }
 
 void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
@@ -297,6 +298,9 @@ void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
       std::memcpy(&number, input, sizeof(number));
       return post_request(request, &FileOperations::write_back_mappings, number);
     }
+    if (command == kAnnounceWatchCommand) return post_request(request, &WriteGuard::announce_watch);
+    if (command == kCancelWritesCommand && (flags & FUSE_IOCTL_DIR) == 0)
+      return post_request(request, &WriteGuard::cancel_writes, *info);
     if (command == kDeclareCheckpointCommand)
       return post_request(request, &NamespaceOperations::declare_checkpoint);
     if (command == kLockDirectoryCommand && (flags & FUSE_IOCTL_DIR) != 0) {

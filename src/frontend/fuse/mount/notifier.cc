@@ -28,6 +28,12 @@ int invalidate_entry(int device, uint64_t node, std::string name, uint32_t flags
                       {name.data(), name.size() + 1});
 }
 
+/// FUSE has no notification for a size. But the kernel extends a file before it copies the data of
+/// a STORE, so a store of the last byte from a null pointer changes only the size.
+void store_size(int device, FileId file, uint64_t size) {
+  store_bytes(device, file, size - 1, {nullptr, 1});
+}
+
 /// With ENOENT the kernel has already dropped the inode.
 Status convert_code(int code) {
   if (code == 0 || code == ENOENT) return {};
@@ -51,13 +57,21 @@ Task<Status> Notifier::invalidate_pages(FileRange range, uint64_t minimum_size) 
   const Status status = co_await run_notification([device = device_, range, minimum_size] {
     // The old last page ends in zeros, which a reader would see if the size were raised first.
     const int code = invalidate_range(device, range);
-    // FUSE has no notification for a size. But the kernel extends a file before it copies the data
-    // of a STORE, so a store of the last byte from a null pointer changes only the size.
-    if (minimum_size > 0) store_bytes(device, range.file, minimum_size - 1, {nullptr, 1});
+    if (minimum_size > 0) store_size(device, range.file, minimum_size);
     return code;
   });
   if (change) change->confirm_minimum(minimum_size);
   co_return status;
+}
+
+Task<> Notifier::raise_size(FileId file, uint64_t size) {
+  KernelSizes::Change change(sizes_, file);
+  change.announce_minimum(size);
+  co_await RunUnlocked([&] {
+    store_size(device_, file, size);
+    invalidate_range(device_, {file, size - 1, size});  // The STORE has left an empty page.
+  });
+  change.confirm_minimum(size);
 }
 
 Task<bool> Notifier::wait_for_directory_lock(uint64_t node, std::string name) {

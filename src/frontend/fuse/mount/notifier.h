@@ -30,6 +30,9 @@ class Notifier final : public KernelPages {
   Task<Result<Page>> retrieve_page(FileId file, uint64_t offset) override;
   void invalidate_attributes(FileId file) const override;
 
+  /// Raises the kernel's size on the calling thread. No READ may lock a page of `file` meanwhile.
+  Task<> raise_size(FileId file, uint64_t size);
+
   /// Returns once each call that has looked up `name` under the lock of the directory `node` has
   /// released that lock. The result is true if that also holds for the other names.
   Task<bool> wait_for_directory_lock(uint64_t node, std::string name);

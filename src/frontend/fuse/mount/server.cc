@@ -96,8 +96,9 @@ class SessionServer final : public FuseServer {
         reopened_files_(executor, device, files_),
         id_directory_(executor, device, file_system, page_cache_, notifier_),
         direct_reads_(executor, file_system, files_, page_cache_, notifier_, inspector_),
-        write_guard_(file_system, files_, write_calls_, names_, page_cache_, private_files_,
-                     inspector_),
+        shared_writes_(file_system, files_, page_cache_, notifier_),
+        write_guard_(file_system, files_, write_calls_, shared_writes_, names_, page_cache_,
+                     private_files_, inspector_),
         nodes_(budget.front_end_bytes / kNodeMemoryDivisor),
         dispatcher_{
             executor,
@@ -146,6 +147,7 @@ class SessionServer final : public FuseServer {
   PageCache& get_page_cache() { return page_cache_; }
   KernelFiles& get_kernel_files() override { return files_; }
   ReadMount* get_read_mount() override { return read_mount_.get(); }
+  ClientMutations& get_client_mutations() override { return shared_writes_; }
 
  private:
   Task<bool> wait_for_directory_lock(EntryName entry) {
@@ -193,6 +195,7 @@ class SessionServer final : public FuseServer {
   ReopenedFiles reopened_files_;
   IdDirectory id_directory_;
   DirectReads direct_reads_;
+  SharedMemoryWrites shared_writes_;
   WriteGuard write_guard_;
   ReadGuard read_guard_{files_, direct_reads_, write_guard_};
   DirectoryNodes nodes_;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "frontend/fuse/mount/mount_descriptors.h"
+#include "frontend/fuse/operations/client_mutations.h"
 #include "frontend/fuse/operations/kernel_files.h"
 #include "fs/api/file_system.h"
 #include "runtime/executor/threaded_executor.h"
@@ -36,6 +37,7 @@ class FuseServer {
 
   /// Returns null if there is none.
   virtual ReadMount* get_read_mount() = 0;
+  virtual ClientMutations& get_client_mutations() = 0;
 };
 
 }  // namespace mayfly

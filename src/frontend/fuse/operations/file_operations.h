@@ -47,6 +47,8 @@ class FileOperations final : public KernelFiles {
 
   KernelFile get_file(const fuse_file_info& info) const { return files_.at(info.fh); }
 
+  WriterProcesses& get_writers() { return writers_; }
+
   /// Returns whether the kernel would refuse to map `file`, or drop pages that may be pinned.
   bool needs_cached_descriptor(KernelFile file) const;
 

@@ -35,6 +35,7 @@ Task<Result<size_t>> WriteGuard::write_file(fuse_file_info info, pid_t thread, u
     errors.record_success(attempt, *size);
     co_return size;
   }
+  shared_writes_.exclude_handle(handle);  // `errors` must see the writes that replace this one.
   bool may_be_hidden = errors.may_continue_call(attempt);
   // `fuse_direct_IO` returns the error of any request.
   if (may_be_hidden && !attempt.call_length && (info.flags & O_DIRECT) != 0)
@@ -51,10 +52,28 @@ Task<bool> WriteGuard::is_in_asynchronous_call(pid_t thread) {
 }
 
 Task<Status> WriteGuard::flush_file(fuse_file_info info, pid_t thread) {
+  co_await shared_writes_.run_barrier({info.fh});
   const Status flushed = co_await files_.flush_file(info, thread);
   if (const auto errors = hidden_errors_.find({info.fh}); errors != hidden_errors_.end())
     CO_RETURN_IF_ERROR(errors->second.take_close_error(thread));
   co_return flushed;
+}
+
+Task<Result<IoctlReply>> WriteGuard::cancel_writes(fuse_file_info info) {
+  co_await shared_writes_.run_barrier({info.fh});
+  co_return IoctlReply();
+}
+
+Task<Result<IoctlReply>> WriteGuard::announce_watch() {
+  shared_writes_.disable_writes();
+  co_return IoctlReply();
+}
+
+Task<Status> WriteGuard::release_file(fuse_file_info info) {
+  co_await shared_writes_.remove_handle({info.fh});
+  hidden_errors_.erase({info.fh});
+  failed_write_ends_.erase({info.fh});
+  co_return co_await files_.release_file(info);
 }
 
 Task<Status> WriteGuard::sync_file(fuse_file_info info) {
@@ -86,6 +105,16 @@ Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, size_t lengt
 
 Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, struct stat values,
                                                     int fields, std::optional<FileHandle> handle) {
+  const bool is_truncate = (fields & FUSE_SET_ATTR_SIZE) != 0;
+  if (is_truncate) shared_writes_.begin_truncate(file);
+  Result<Attributes> attributes = co_await change_attributes(caller, file, values, fields, handle);
+  if (is_truncate && !attributes) shared_writes_.end_truncate(file);
+  co_return attributes;
+}
+
+Task<Result<Attributes>> WriteGuard::change_attributes(Caller caller, FileId file,
+                                                       struct stat values, int fields,
+                                                       std::optional<FileHandle> handle) {
   calls_.end_call(file);
   const bool is_truncate = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (handle) {

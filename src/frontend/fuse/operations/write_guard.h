@@ -5,6 +5,7 @@
 #include "frontend/fuse/operations/file_operations.h"
 #include "frontend/fuse/operations/hidden_write_errors.h"
 #include "frontend/fuse/operations/namespace_operations.h"
+#include "frontend/fuse/operations/shared_memory_writes.h"
 
 namespace mayfly {
 
@@ -15,15 +16,17 @@ namespace mayfly {
 /// - After a failed write beyond its size it truncates the file to that size, which may lack the
 ///   writes of other nodes. That request equals the one of an `ftruncate`.
 ///
-/// It also reports the `HiddenWriteErrors` of synchronous calls.
+/// It also reports the `HiddenWriteErrors` of synchronous calls, and orders the kernel's requests
+/// with `SharedMemoryWrites`.
 class WriteGuard {
  public:
   WriteGuard(FileSystem& file_system, FileOperations& files, WriteCalls& calls,
-             NamespaceOperations& names, PageCache& page_cache, KernelDescriptors& descriptors,
-             CallerInspector& inspector)
+             SharedMemoryWrites& shared_writes, NamespaceOperations& names, PageCache& page_cache,
+             KernelDescriptors& descriptors, CallerInspector& inspector)
       : file_system_(file_system),
         files_(files),
         calls_(calls),
+        shared_writes_(shared_writes),
         names_(names),
         page_cache_(page_cache),
         descriptors_(descriptors),
@@ -38,14 +41,16 @@ class WriteGuard {
   Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
                                           int fields, std::optional<FileHandle> handle);
 
+  /// Precedes the successful reply to a `set_attributes` with a size.
+  void finish_truncate(FileId file) { shared_writes_.end_truncate(file); }
+
+  /// These serve `kCancelWritesCommand` and `kAnnounceWatchCommand`.
+  Task<Result<IoctlReply>> cancel_writes(fuse_file_info info);
+  Task<Result<IoctlReply>> announce_watch();
+
   Task<Status> flush_file(fuse_file_info info, pid_t thread);
   Task<Status> sync_file(fuse_file_info info);
-
-  Task<Status> release_file(fuse_file_info info) {
-    hidden_errors_.erase({info.fh});
-    failed_write_ends_.erase({info.fh});
-    return files_.release_file(info);
-  }
+  Task<Status> release_file(fuse_file_info info);
 
  private:
   /// The kernel's inode lock serializes appends, so all requests in a queue belong to one call.
@@ -57,12 +62,15 @@ class WriteGuard {
 
   Task<Result<size_t>> append_in_order(FileHandle handle, size_t length,
                                        Task<Result<size_t>> append);
+  Task<Result<Attributes>> change_attributes(Caller caller, FileId file, struct stat values,
+                                             int fields, std::optional<FileHandle> handle);
   Task<bool> is_in_asynchronous_call(pid_t thread);
   Task<Result<bool>> may_be_rollback(pid_t thread, FileId file, FileHandle handle, uint64_t size);
 
   FileSystem& file_system_;
   FileOperations& files_;
   WriteCalls& calls_;
+  SharedMemoryWrites& shared_writes_;
   NamespaceOperations& names_;
   PageCache& page_cache_;
   KernelDescriptors& descriptors_;

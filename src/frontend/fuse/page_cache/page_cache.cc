@@ -82,12 +82,15 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   }
   if (!file.is_writable) {
     ++cached.read_only_count;
+    cached.has_had_reader = true;
     if (!std::exchange(is_polling_, true)) executor_.spawn(poll_read_only_files());
   }
   if (is_emptied) mapped_pages_.get_written_pages().record_truncation({file.id, 0, kMaxFileSize});
   // Opens wait in place of RELEASE requests, which would take the background slots of READs.
   co_await closed_file_slots_.acquire(1);
   if (is_emptied) cached.has_unrecorded_pages = false;
+  // No page may be read during `apply_external_extension`.
+  if (is_first_reader && !cached.has_pages && cached.is_updating()) co_await cached.lock_updates();
   // This ends the deferrals of the nodes that have found no reader; see fs/cache/mount_updates.cc.
   if (is_first_reader) CO_RETURN_IF_ERROR(co_await file_system_.get_attributes(file.id));
   // The kernel uses its size for its pages, and for the descriptor's offset after an append.

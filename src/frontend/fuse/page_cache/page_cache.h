@@ -85,6 +85,15 @@ class PageCache {
   /// Brings the kernel's size and pages up to date after a write that has bypassed the kernel.
   Task<Status> apply_external_write(FileRange range);
 
+  /// Returns whether the kernel may have cached pages of `file`.
+  bool has_pages(FileId file) const;
+
+  /// Returns whether a write to the open `file` may bypass the kernel.
+  bool allows_external_write(FileId file) const;
+
+  /// As `apply_external_write`, but awaits only `raise_size` if no page can be cached or locked.
+  Task<Status> apply_external_extension(FileRange range, std::function<Task<>()> raise_size);
+
   /// Serves a WRITE request for dirty pages. The kernel would hand an error to its next caller,
   /// even a reader, so a failure is recorded for the file's handles instead.
   Task<> write_back_pages(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
@@ -211,6 +220,7 @@ class PageCache {
     std::optional<ForcedReply> forced_reply;
     std::optional<TimePoint> resize_time;
     bool has_pages = false;
+    bool has_had_reader = false;        ///< A read-only descriptor.
     bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
     bool has_cached_write = false;      ///< In progress; its caller holds the inode lock.
     bool was_loaded = false;

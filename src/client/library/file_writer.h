@@ -1,0 +1,37 @@
+#pragma once
+
+#include "client/library/file.h"
+
+namespace mayfly::client {
+
+/// Writes through shared memory to the handle of a descriptor that this process has opened. The
+/// descriptor must stay open during a write: its FLUSH keeps a request from outliving the process.
+class FileWriter {
+ public:
+  FileWriter() = default;
+  explicit FileWriter(const MountedFile& file)
+      : identity_(file.identity), handle_(file.handle), skip_count_(1) {}
+
+  /// Fails with `kUseMount` if the caller must write all `segments` through `descriptor`.
+  int64_t write(int descriptor, std::span<const iovec> segments, int64_t offset);
+
+ private:
+  struct Piece {
+    Call call;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
+  TransferResult write_pieces(Connection& connection, int descriptor, SegmentCursor segments,
+                              uint64_t offset, uint64_t length);
+  void submit_piece(Piece& piece);
+  int wait_for_piece(Piece& piece, int descriptor);
+
+  InodeIdentity identity_;
+  std::atomic<uint64_t> handle_ = 0;  ///< 0 until it is known.
+  std::atomic<uint32_t> epoch_ = 0;
+  /// Of the next writes that use the mount. The first one does, so that it raises IN_MODIFY.
+  std::atomic<int32_t> skip_count_ = 0;
+};
+
+}  // namespace mayfly::client
