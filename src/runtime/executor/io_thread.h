@@ -8,6 +8,8 @@
 
 namespace mayfly {
 
+class Poller;
+
 /// A source of events that can be checked without a system call.
 class PolledSource {
  public:
@@ -40,6 +42,11 @@ class IoThread {
   void post(Callback callback);
   void post_after(Duration delay, Callback callback);
 
+  /// The two halves of `post`. If the first returns true, some thread must call the second, which
+  /// is a system call.
+  bool post_without_waking(Callback callback);
+  void wake() const;
+
   /// Polls `source` until this thread next sleeps. Only this thread may call it.
   void poll_until_idle(std::shared_ptr<PolledSource> source);
 
@@ -51,11 +58,14 @@ class IoThread {
   friend class PolledDescriptor;
   struct State;
 
-  explicit IoThread(Duration poll_duration);
+  IoThread(std::unique_ptr<Poller> poller, Duration poll_duration);
   void run_loop(Duration poll_duration);
+  void sleep_until_event();
+  /// Returns whether there were posted callbacks.
+  bool run_callbacks(TimePoint now);
   /// Returns false if polling ended because the core is busy.
   bool poll_while_active(Duration poll_duration);
-  bool poll_events();
+  bool poll_events(TimePoint now);
 
   std::unique_ptr<State> state_;
 };
@@ -68,18 +78,20 @@ class PolledDescriptor {
                                                           FileDescriptor descriptor);
   ~PolledDescriptor();
 
-  int get() const;
+  int get() const { return descriptor_.get(); }
 
   /// Run `callback` once, when the descriptor is ready (it may be already) or has an error.
+  /// Each direction can have one waiting callback.
   void wait_readable(Callback callback);
   void wait_writable(Callback callback);
 
  private:
-  struct State;
+  PolledDescriptor(Poller& poller, uint64_t watch_id, FileDescriptor descriptor)
+      : poller_(poller), watch_id_(watch_id), descriptor_(std::move(descriptor)) {}
 
-  explicit PolledDescriptor(IoThread& thread);
-
-  std::unique_ptr<State> state_;
+  Poller& poller_;
+  const uint64_t watch_id_;
+  const FileDescriptor descriptor_;
 };
 
 }  // namespace mayfly
