@@ -52,9 +52,10 @@ class DataServer {
 
   Status start_serving(MountDescriptors descriptors, const Mount& mount) {
     limit_memory();
-    ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count,
-                                                          options_.resources.poll_duration,
-                                                          options_.resources.bulk_thread_count}));
+    ASSIGN_OR_RETURN(
+        executor_, ThreadedExecutor::create(
+                       {options_.resources.thread_count, options_.resources.poll_duration,
+                        options_.resources.bulk_thread_count, options_.resources.has_home_thread}));
     RETURN_IF_ERROR(create_transport());
     if (options_.disk_file)
       disk_ = create_file_disk(*executor_, std::move(options_.disk_file),

@@ -21,6 +21,8 @@ constexpr Size kDefaultDiskSize{.percent = 80};
 constexpr uint32_t kCoresPerThread = 4;
 constexpr uint32_t kMaxBulkThreadCount = 16;
 constexpr uint32_t kMaxThreadCount = 8;
+/// With fewer threads it has gained nothing. See journal/executor-ownership.md.
+constexpr uint32_t kMinThreadCountForHomeThread = 3;
 constexpr Duration kPollDuration = 1ms;
 constexpr uint32_t kMaxConnectionCount = 4;
 /// With this many connections to all peers together, every thread has several.
@@ -118,6 +120,7 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
   if (host.core_count / local_node_count >= kCoresPerThread) {
     node.bulk_thread_count = std::min(kCoresPerThread * node.thread_count, kMaxBulkThreadCount);
     node.poll_duration = kPollDuration;
+    node.has_home_thread = node.thread_count >= kMinThreadCountForHomeThread;
   }
   RETURN_IF_ERROR(check_memory_limits(node));
   node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,

@@ -20,6 +20,7 @@ struct NodeResources {
   uint64_t disk_bytes = 0;
   uint32_t thread_count = 1;
   uint32_t bulk_thread_count = 0;
+  bool has_home_thread = false;
   Duration poll_duration = 0us;
   uint32_t connection_count = 1;  ///< To each peer, on each of the two bulk channels.
 };

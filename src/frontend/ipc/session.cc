@@ -45,7 +45,7 @@ void Session::receive_doorbell() {
   const ssize_t count = ::recv(socket_->get(), doorbells.data(), doorbells.size(), MSG_DONTWAIT);
   if (count == 0 || (count < 0 && errno != EAGAIN)) {
     is_polled_ = false;
-    executor_.post([this] { executor_.spawn(end_session(shared_from_this())); });
+    executor_.post([this, self = shared_from_this()] { executor_.spawn(end_session(self)); });
     return;
   }
   if (!std::exchange(is_polled_, true)) {

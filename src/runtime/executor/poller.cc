@@ -57,7 +57,8 @@ void Poller::start_wait(WatchId id, Direction direction, Callback callback) {
 }
 
 bool Poller::wait_for_events(int timeout_ms) {
-  event_count_ = std::max(::epoll_wait(epoll_.get(), events_.data(), kMaxEventCount, timeout_ms), 0);
+  event_count_ =
+      std::max(::epoll_wait(epoll_.get(), events_.data(), kMaxEventCount, timeout_ms), 0);
   return event_count_ > 0;
 }
 

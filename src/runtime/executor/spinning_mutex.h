@@ -6,26 +6,32 @@
 
 namespace mayfly {
 
-/// A mutex for short critical sections: a waiter spins for half the cost of a wake-up, then sleeps.
+/// Half the cost of a wake-up.
+inline constexpr Duration kSpinDuration = 20us;
+
+/// Returns whether `predicate` has become true within `duration`.
+bool spin_until(auto predicate, Duration duration = kSpinDuration) {
+  if (predicate()) return true;
+  const auto deadline = std::chrono::steady_clock::now() + duration;
+  while (std::chrono::steady_clock::now() < deadline) {
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
+    if (predicate()) return true;
+  }
+  return false;
+}
+
+/// A mutex for short critical sections: a waiter spins, and then sleeps.
 class SpinningMutex {
  public:
   void lock() {
-    if (mutex_.try_lock()) return;
-    const auto deadline = std::chrono::steady_clock::now() + kSpinDuration;
-    while (std::chrono::steady_clock::now() < deadline) {
-#ifdef __x86_64__
-      __builtin_ia32_pause();
-#endif
-      if (mutex_.try_lock()) return;
-    }
-    mutex_.lock();
+    if (!spin_until([this] { return mutex_.try_lock(); })) mutex_.lock();
   }
 
   void unlock() { mutex_.unlock(); }
 
  private:
-  static constexpr Duration kSpinDuration = 20us;
-
   std::mutex mutex_;
 };
 

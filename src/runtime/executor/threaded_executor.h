@@ -13,8 +13,8 @@
 
 #include "base/executor.h"
 #include "runtime/executor/descriptor_watch.h"
+#include "runtime/executor/entry_queue.h"
 #include "runtime/executor/io_thread.h"
-#include "runtime/executor/spinning_mutex.h"
 
 namespace mayfly {
 
@@ -25,11 +25,15 @@ struct ExecutorOptions {
   Duration poll_duration = 0us;
   /// Further I/O threads for large transfers, which never poll. With 0, the others do that work.
   size_t bulk_thread_count = 0;
+  /// Adds a thread that owns the executor while several others enter it, so that the protocol's
+  /// state stays in one core's cache. See journal/executor-ownership.md.
+  bool has_home_thread = false;
 };
 
-/// The executor of a daemon. It has no thread of its own: a thread that posts a callback takes the
-/// executor's mutex and runs the callback itself, because waking another would cost more than most
-/// callbacks do. The I/O threads wait for descriptors and timers.
+/// The executor of a daemon. A thread that posts a callback becomes its *owner* and runs the
+/// callback itself, because waking another would cost more than most callbacks do. If there is an
+/// owner, that runs the callback: an I/O thread then goes on with its descriptors, and any other
+/// thread waits. The unlocked callbacks always run on the posting thread.
 ///
 /// Code on one executor must reach another executor of the process through `post_unlocked`.
 /// To shut down: call `stop`, destroy the objects that use the executor, then the executor.
@@ -53,7 +57,7 @@ class ThreadedExecutor final : public Executor {
   IoThread& get_bulk_thread(size_t index) const;
   size_t get_thread_count() const { return thread_count_; }
 
-  /// Runs `callback` on the executor before returning, for example to construct protocol objects.
+  /// Runs `callback` on the executor and this thread, for example to construct protocol objects.
   /// Returns false if the executor has stopped. Call it from outside every executor.
   bool run_callback(Callback callback);
 
@@ -85,7 +89,18 @@ class ThreadedExecutor final : public Executor {
     result = co_await Task<T>(std::move(task));
   }
 
+  /// These are for the owner. `run_entries` also ends the ownership.
+  void run_entries();
+  void run_batch();
+  void run_entry(ExecutorEntry entry);
   void run_ready_callbacks();
+  /// Returns false if the caller is still the owner. See `EntryQueue::release`.
+  bool release_ownership(bool may_refuse);
+
+  void request_home_thread();
+  /// Owns the executor until it is idle. Returns false if it has ended because the core is busy.
+  bool run_home_loop();
+
   Status create_system_timer();
   void run_due_timers();
   void request_wakeup(TimePoint deadline);
@@ -93,14 +108,19 @@ class ThreadedExecutor final : public Executor {
 
   std::vector<std::unique_ptr<IoThread>> threads_;  ///< The bulk threads come last.
   size_t thread_count_ = 0;
+  std::unique_ptr<IoThread> home_thread_;
+  /// The earliest time of its next start, or `kNoDeadline` while it is requested or runs.
+  std::atomic<TimePoint> home_start_time_;
   FileDescriptor system_timer_;
   std::unique_ptr<DescriptorWatch> system_timer_watch_;
   std::mutex system_timer_mutex_;
   std::atomic<TimePoint> wakeup_time_ = kNoDeadline;  ///< No later than the earliest timer.
   std::atomic<size_t> unlocked_callback_count_ = 0;   ///< Queued or running, on all threads.
 
-  SpinningMutex mutex_;  ///< Guards the members below, and all protocol state.
-  bool is_stopped_ = false;
+  alignas(64) EntryQueue entries_;  ///< Its owner has the members below, and all protocol state.
+  alignas(64) bool is_stopped_ = false;
+  std::vector<ExecutorEntry> batch_;
+  std::vector<Callback> unlocked_callbacks_;  ///< Of the running entry.
   std::deque<Callback> ready_callbacks_;
   absl::btree_map<TimerId, Callback> timers_;
   uint64_t next_timer_sequence_ = 1;

@@ -249,8 +249,8 @@ Status Connection::parse_input(std::span<const std::byte> input) {
   if (frames.empty()) return {};
   if (key_.channel != Channel::kControl) IoThread::record_request();
   // One entry into the executor for all frames, so that their replies leave in one batch.
-  owner_.get_executor().run_callback([this, &frames] {
-    for (Frame& frame : frames) owner_.handle_frame(*this, std::move(frame));
+  owner_.get_executor().post([self = shared_from_this(), frames = std::move(frames)]() mutable {
+    for (Frame& frame : frames) self->owner_.handle_frame(*self, std::move(frame));
   });
   return {};
 }

@@ -36,7 +36,9 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     receiver_ = std::move(receiver);
     if (std::exchange(is_accepting_, true)) return;
     acceptor_.start([this](FileDescriptor socket) {
-      executor_.run_callback([&] { add_incoming_connection(std::move(socket)); });
+      executor_.post([this, socket = std::move(socket)]() mutable {
+        add_incoming_connection(std::move(socket));
+      });
     });
   }
 
