@@ -52,10 +52,11 @@ class DataServer {
 
   Status start_serving(MountDescriptors descriptors, const Mount& mount) {
     limit_memory();
-    ASSIGN_OR_RETURN(
-        executor_, ThreadedExecutor::create(
-                       {options_.resources.thread_count, options_.resources.poll_duration,
-                        options_.resources.bulk_thread_count, options_.resources.has_home_thread}));
+    ASSIGN_OR_RETURN(executor_,
+                     ThreadedExecutor::create(
+                         {options_.resources.thread_count, options_.resources.poll_duration,
+                          options_.resources.bulk_thread_count, options_.resources.has_home_thread,
+                          options_.resources.allocation_cache_bytes}));
     RETURN_IF_ERROR(create_transport());
     if (options_.disk_file)
       disk_ = create_file_disk(*executor_, std::move(options_.disk_file),

@@ -24,6 +24,9 @@ constexpr uint32_t kMaxThreadCount = 8;
 /// With fewer threads it has gained nothing. See journal/executor-ownership.md.
 constexpr uint32_t kMinThreadCountForHomeThread = 3;
 constexpr Duration kPollDuration = 1ms;
+constexpr uint64_t kMaxAllocationCacheBytes = 512 * kKiB;
+/// The part of the memory, as a divisor, that the caches of all threads may take.
+constexpr uint64_t kAllocationCacheDivisor = 1024;
 constexpr uint32_t kMaxConnectionCount = 4;
 /// With this many connections to all peers together, every thread has several.
 constexpr uint32_t kSufficientConnectionCount = 32;
@@ -122,6 +125,9 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
     node.poll_duration = kPollDuration;
     node.has_home_thread = node.thread_count >= kMinThreadCountForHomeThread;
   }
+  node.allocation_cache_bytes =
+      std::min(kMaxAllocationCacheBytes, node.memory_bytes / kAllocationCacheDivisor /
+                                             (node.thread_count + node.bulk_thread_count));
   RETURN_IF_ERROR(check_memory_limits(node));
   node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,
                                      std::min(node.thread_count, kMaxConnectionCount));

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/executor/allocation_cache.h"
 #include "runtime/executor/poller.h"
 
 namespace mayfly {
@@ -42,21 +43,27 @@ struct IoThread::State {
   std::vector<Callback> posted_callbacks;
 };
 
-Result<std::unique_ptr<IoThread>> IoThread::create(Duration poll_duration) {
+Result<std::unique_ptr<IoThread>> IoThread::create(Duration poll_duration,
+                                                   size_t allocation_cache_bytes) {
   Result<std::unique_ptr<Poller>> poller = Poller::create();
   if (!poller)
     return make_error(EAGAIN, "cannot start an I/O thread: {}", poller.get_error().to_string());
   try {
-    return std::unique_ptr<IoThread>(new IoThread(*std::move(poller), poll_duration));
+    return std::unique_ptr<IoThread>(
+        new IoThread(*std::move(poller), poll_duration, allocation_cache_bytes));
   } catch (const std::system_error& error) {
     return make_error(EAGAIN, "cannot start an I/O thread: {}", error.what());
   }
 }
 
-IoThread::IoThread(std::unique_ptr<Poller> poller, Duration poll_duration)
+IoThread::IoThread(std::unique_ptr<Poller> poller, Duration poll_duration,
+                   size_t allocation_cache_bytes)
     : state_(std::make_unique<State>()) {
   state_->poller = std::move(poller);
-  state_->thread = std::thread([this, poll_duration] { run_loop(poll_duration); });
+  state_->thread = std::thread([=, this] {
+    AllocationCache cache(allocation_cache_bytes);
+    run_loop(poll_duration);
+  });
 }
 
 IoThread::~IoThread() { stop(); }

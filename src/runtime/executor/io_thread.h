@@ -28,7 +28,8 @@ class IoThread {
  public:
   /// Starts a thread that polls for `poll_duration` after each request before it sleeps. The thread
   /// inherits the caller's signal mask.
-  static Result<std::unique_ptr<IoThread>> create(Duration poll_duration);
+  static Result<std::unique_ptr<IoThread>> create(Duration poll_duration,
+                                                  size_t allocation_cache_bytes = 0);
   ~IoThread();
 
   /// Returns the calling thread's object, or null if the caller is no I/O thread.
@@ -58,7 +59,7 @@ class IoThread {
   friend class PolledDescriptor;
   struct State;
 
-  IoThread(std::unique_ptr<Poller> poller, Duration poll_duration);
+  IoThread(std::unique_ptr<Poller> poller, Duration poll_duration, size_t allocation_cache_bytes);
   void run_loop(Duration poll_duration);
   void sleep_until_event();
   /// Returns whether there were posted callbacks.

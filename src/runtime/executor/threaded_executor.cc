@@ -82,17 +82,20 @@ Result<std::unique_ptr<ThreadedExecutor>> ThreadedExecutor::create(const Executo
   // ThreadSanitizer cannot see how spdlog guards its lazy initialization, so do that first.
   spdlog::default_logger_raw();
   std::unique_ptr<ThreadedExecutor> executor(new ThreadedExecutor());
+  const auto create_thread = [&](Duration poll_duration) {
+    return IoThread::create(poll_duration, options.allocation_cache_bytes);
+  };
   while (executor->threads_.size() < options.thread_count) {
-    ASSIGN_OR_RETURN(executor->threads_.emplace_back(), IoThread::create(options.poll_duration));
+    ASSIGN_OR_RETURN(executor->threads_.emplace_back(), create_thread(options.poll_duration));
   }
   executor->thread_count_ = options.thread_count;
   for (size_t count = 0; count < options.bulk_thread_count; ++count) {
-    ASSIGN_OR_RETURN(executor->threads_.emplace_back(), IoThread::create(0us));
+    ASSIGN_OR_RETURN(executor->threads_.emplace_back(), create_thread(0us));
   }
   for (const auto& thread : executor->threads_)
     thread->post([owner = executor.get()] { io_thread_executor = owner; });
   if (options.has_home_thread) {
-    ASSIGN_OR_RETURN(executor->home_thread_, IoThread::create(0us));
+    ASSIGN_OR_RETURN(executor->home_thread_, create_thread(0us));
   }
   RETURN_IF_ERROR(executor->create_system_timer());
   return executor;

@@ -28,6 +28,7 @@ struct ExecutorOptions {
   /// Adds a thread that owns the executor while several others enter it, so that the protocol's
   /// state stays in one core's cache. See journal/executor-ownership.md.
   bool has_home_thread = false;
+  size_t allocation_cache_bytes = 0;  ///< The capacity of each thread's `AllocationCache`.
 };
 
 /// The executor of a daemon. A thread that posts a callback becomes its *owner* and runs the
