@@ -13,7 +13,7 @@ These were reasoned about; only the chosen ones were built.
 |---|---|---|
 | Invalidation | Erase a file's blocks at each recall, or key them by the inode's version | The version. A recall then costs nothing, and blocks survive a lost delegation |
 | Where the blocks live | The received buffers, or a copy in shared memory | A copy, so that preloaded processes read it without the daemon |
-| Admission | Every block, or on its second read | The second read. A stream costs no copy and evicts nothing; a hot file is fetched twice by each node |
+| Admission | Every block, or on its second read | The second read, [now only for large reads](prefetching.md). A stream costs no copy and evicts nothing; a hot file is fetched twice by each node |
 | Detecting sequential reads | For each handle, or by matching where earlier reads ended | By position: a preloaded reader has no handle in the daemon |
 
 Slabs of neighbouring processes look sequential. Reads below 128 KiB therefore fetch ahead only a

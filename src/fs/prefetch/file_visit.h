@@ -37,6 +37,7 @@ struct FileVisit {
   const uint64_t size;
   const EntryName name;  ///< Is empty if it is unknown.
   const NumberedName numbers{name.name};
+  int process_id = 0;
   RangeList ranges;  ///< The blocks of the first few runs.
 
   ByteRange run;  ///< The last consecutive reads.

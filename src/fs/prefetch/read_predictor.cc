@@ -67,6 +67,7 @@ ReadPredictor::Output ReadPredictor::record_read(const ObservedRead& read) {
     return output;
   }
   const auto visit = std::make_shared<FileVisit>(read.file, read.file_size, read.name);
+  visit->process_id = read.process_id;
   visit->add_read(read.range);
   start_visit(reader, visit, output);
   return output;
@@ -118,16 +119,20 @@ void ReadPredictor::start_visit(Reader& reader, const std::shared_ptr<FileVisit>
   append_visit(reader.visits, visit);
   const bool is_predicted =
       follow_sequence(reader, keys, visit, output) || find_sequence(reader, output);
-  if (const auto& visits = reader.visits; visits.size() > 2)
-    successors_.set_successor(visits.end()[-3]->file, visits.end()[-2]->file, visit->file);
-  if (!find_visit(node_reader_.visits, visit->file)) {
+  if (!is_predicted && !find_visit(node_reader_.visits, visit->file)) {
     append_visit(node_reader_.visits, visit);
     const bool has_other_process = std::ranges::any_of(node_reader_.visits, [&](const auto& other) {
-      return std::ranges::find(reader.visits, other) == reader.visits.end();
+      return other->process_id != visit->process_id;
     });
-    if (!follow_sequence(node_reader_, keys, visit, output) && !is_predicted && has_other_process)
+    if (!follow_sequence(node_reader_, keys, visit, output) && has_other_process)
       find_sequence(node_reader_, output);
+  } else if (is_predicted && reader.sequence_length < kVisitCount) {
+    // A process that takes its files from a queue has short sequences by chance.
+    follow_sequence(node_reader_, keys, visit, output);
   }
+  // Any earlier, this visit would confirm a recorded order by itself.
+  if (const auto& visits = reader.visits; visits.size() > 2)
+    successors_.set_successor(visits.end()[-3]->file, visits.end()[-2]->file, visit->file);
   for (const uint64_t key : keys) {
     if (!missing_.remove_key(key)) continue;
     reader.credit.add_amount(-kEarlyPrefetchCost);

@@ -165,6 +165,16 @@ TEST(ReadPredictorTest, MergesTheRangesOfProcessesOnlyWhileTheyReadTheSameFiles)
   }
 }
 
+TEST(ReadPredictorTest, ProcessesWithTheirOwnOrdersStartNoneForTheNode) {
+  PredictorModel model(make_names(200, make_plain_name));
+  model.read_slabs(make_indexes(9), 1);
+  for (size_t index = 0; index + 9 < 200; ++index) {
+    model.read_slabs({index}, 2);
+    model.read_slabs({index + 9}, 1);
+  }
+  EXPECT_EQ(model.predictor.get_counts().hit_count, (200 - 3) + (191 - 3));
+}
+
 TEST(ReadPredictorTest, FollowsAStrideWithinOneFile) {
   PredictorModel model({"stack.h5"});
   model.size *= 300;
