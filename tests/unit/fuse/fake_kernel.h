@@ -53,6 +53,7 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
   }
 
   Task<Result<KernelAttributes>> get_attributes(FileId /*file*/) override {
+    ++measurement_count;
     co_return KernelAttributes{.size = size, .link_count = link_count, .mode = mode};
   }
 
@@ -104,6 +105,7 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
   bool can_reference_pages = false;
   std::vector<Page> referenced_pages;
   size_t read_reference_count = 0;
+  size_t measurement_count = 0;
   size_t ignored_load_count = 0;
   Duration truncation_delay = {};  ///< Between the steps of a load.
   Duration inode_lock_delay = {};

@@ -17,7 +17,7 @@ class PageCacheTest : public SimulatedStoreTest {
   ~PageCacheTest() override {
     for (const KernelFile& file : open_files) local.run_task(cache.remove_file(file));
     local.get_executor().post([this] { cache.drop_closed_file(id); });
-    local.run_task(sleep_for(1s));  // The polling of read-only files ends.
+    local.run_task(sleep_for(10s));  // The retention and the polling of read-only files end.
   }
 
   void write_remotely(uint64_t offset, const Page& bytes) {
@@ -52,6 +52,23 @@ class PageCacheTest : public SimulatedStoreTest {
     open_files.push_back({id, opened.handle, is_read_write, is_read_write});
     EXPECT_TRUE(local.run_task(cache.add_file(open_files.back(), opened.attributes, false)));
     return open_files.back();
+  }
+
+  void close_last_file() {
+    local.run_task(cache.remove_file(open_files.back()));
+    EXPECT_TRUE(local.run_task(local_files.close_file(open_files.back().handle)));
+    open_files.pop_back();
+    local.get_executor().post([this] { cache.drop_closed_file(id); });
+    local.run_task(sleep_for(1s));
+  }
+
+  /// Leaves the closed file with its first page.
+  void read_and_close_file() {
+    local.run_task(sleep_for(5s));  // The writer's registration ends.
+    look_up_file();
+    kernel.pages[0] =
+        copy_page(*local.run_task(cache.read_pages(open_file(false), 0, page_size)), 0);
+    close_last_file();
   }
 
   void map_pages(size_t page_count) {
@@ -92,6 +109,31 @@ TEST_F(PageCacheTest, WritebackForAReadRecoversOnlyItsRange) {
   EXPECT_EQ(kernel.read_reference_count, 1);
   const auto data = local.run_task(local_files.read_file(open_files.back().handle, page_size, 1));
   EXPECT_EQ(copy_page(*data, page_size)[0], std::byte{'x'});
+}
+
+TEST_F(PageCacheTest, ReopenOfAnUnchangedFileKeepsItsPagesAndMeasuresNothing) {
+  read_and_close_file();
+  const size_t measurement_count = kernel.measurement_count;
+  open_file(false);
+  EXPECT_TRUE(kernel.pages.contains(0));
+  EXPECT_EQ(kernel.measurement_count, measurement_count);
+  close_last_file();
+  local.run_task(sleep_for(5s));
+  EXPECT_TRUE(kernel.pages.empty());
+}
+
+TEST_F(PageCacheTest, ReopenOfAChangedFileDropsItsPagesAndSetsItsSize) {
+  read_and_close_file();
+  write_remotely(0, Page(full_size + 1, std::byte{'r'}));
+  open_file(false);
+  EXPECT_TRUE(kernel.pages.empty());
+  EXPECT_EQ(kernel.size, full_size + 1);
+}
+
+TEST_F(PageCacheTest, WriterFindsNoPagesOfAClosedFile) {
+  read_and_close_file();
+  open_file(true);
+  EXPECT_TRUE(kernel.pages.empty());
 }
 
 TEST_F(PageCacheTest, OpenExtendsTheSizeOfAnOlderLookup) {

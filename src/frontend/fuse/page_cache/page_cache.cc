@@ -11,6 +11,9 @@ namespace {
 /// Closed files whose invalidation is pending.
 constexpr uint64_t kMaxClosedFileCount = 256;
 
+/// The records of retained files take at most an eighth of the memory.
+constexpr uint64_t kMemoryPerRetainedFile = 4 * kKiB;
+
 /// `sendfile`, `splice` and mappings use the kernel's pages and size without any request, so files
 /// are also revalidated this often. That costs a message only while another node is writing.
 constexpr Duration kPollInterval = 250ms;
@@ -34,7 +37,8 @@ PageCache::PageCache(Executor& executor, FileSystem& file_system, KernelPages& p
       may_hold_inode_lock_(std::move(may_hold_inode_lock)),
       is_in_page_fault_(std::move(is_in_page_fault)),
       mapped_pages_(executor, file_system, pages, descriptors, memory_bytes),
-      closed_file_slots_(kMaxClosedFileCount) {}
+      closed_file_slots_(kMaxClosedFileCount),
+      max_retained_count_(memory_bytes / kMemoryPerRetainedFile) {}
 
 bool PageCache::CachedFile::is_older_than(const Attributes& attributes) const {
   // Unpublished writes change only `size`, and a sole survivor changes only `sync_count`.
@@ -59,10 +63,12 @@ void PageCache::record_writeback_error(CachedFile& cached, const Error& error) {
 }
 
 Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is_emptied) {
+  // Pages would cost each write an invalidation.
+  if (file.is_writable) co_await forget_retained_file(file.id);
   FilePointer& slot = files_[file.id];
   if (!slot) {
     slot = std::make_shared<CachedFile>(attributes);
-  } else if (slot->handles.empty()) {
+  } else if (slot->handles.empty() && !end_retention(*slot, attributes)) {
     // The kernel adopts the replies since the last close, and may not have applied all of them.
     pages_.invalidate_attributes(file.id);
     slot->is_quiescent = false;
@@ -109,12 +115,12 @@ Task<> PageCache::remove_file(KernelFile file) {
   cached.writeback_errors.erase(file.handle);
   if (!file.is_writable) --cached.read_only_count;
   if (file.is_read_write) --cached.read_write_count;
-  if (cached.handles.empty() && !cached.has_pages && !cached.is_updating()) erase_file(file.id);
-}
-
-void PageCache::drop_closed_file(FileId file) {
-  const FilePointer cached = find_file(file);
-  if (cached && cached->handles.empty()) executor_.spawn(forget_file(cached, cached->open_serial));
+  if (!cached.handles.empty()) co_return;
+  if (!file.is_writable && cached.is_quiescent && !cached.is_updating()) {
+    retain_file(cached);
+  } else if (!cached.has_pages && !cached.is_updating()) {
+    erase_file(file.id);
+  }
 }
 
 bool PageCache::is_file_open(FileId file) const {
@@ -293,28 +299,10 @@ PageCache::FilePointer PageCache::find_file(FileId file) const {
   return cached == files_.end() ? nullptr : cached->second;
 }
 
-void PageCache::erase_file(FileId file) {
-  files_.erase(file);
-  page_extents_.remove_file(file);
-  descriptors_.close_file(file);
-}
-
-Task<> PageCache::forget_file(FilePointer cached, uint64_t open_serial) {
-  const Credit slot = co_await closed_file_slots_.acquire(1);
-  const FileId file = cached->validated.id;
-  const auto is_still_closed = [&] {
-    return cached->open_serial == open_serial && find_file(file) == cached;
-  };
-  const Credit lock = co_await cached->lock_updates();
-  if (!is_still_closed()) co_return;
-  // It fails only if the mount is gone.
-  std::ignore = co_await pages_.invalidate_pages({file, 0, kMaxFileSize}, 0);
-  if (is_still_closed()) erase_file(file);
-}
-
 Task<> PageCache::poll_read_only_files() {
   while (!files_.empty()) {
     co_await sleep_for(kPollInterval);
+    expire_retained_files();
     absl::btree_set<FileId> polled_files;
     for (const auto& [file, cached] : files_) {
       if (cached->needs_polling()) polled_files.insert(file);

@@ -18,7 +18,7 @@ namespace mayfly {
 ///
 /// The server keeps no model of the kernel's size: it measures it, and corrects it with
 /// `KernelDescriptors::load_attributes`, before it replies. The kernel ignores the attributes in
-/// the other replies for an open file. Opens keep the cache, and the last close drops it.
+/// the other replies for an open file. Opens keep the cache. The last close drops it, but an unchanged file is *retained* for a while, since the processes of a node read neighbouring parts of the same files.
 ///
 /// The updates of one file run one at a time. They wait for its READ requests and writebacks, but
 /// only briefly for the kernel's inode lock. Methods run on the executor.
@@ -48,7 +48,7 @@ class PageCache {
   Task<Status> add_file(KernelFile file, Attributes attributes, bool is_emptied);
   Task<> remove_file(KernelFile file);
 
-  /// Starts dropping the pages of `file` if `remove_file` has removed its last handle.
+  /// Starts dropping the pages of `file` if `remove_file` has removed its last handle, and has not retained it.
   void drop_closed_file(FileId file);
 
   bool is_file_open(FileId file) const;
@@ -219,6 +219,7 @@ class PageCache {
     std::vector<ByteRange> pending_reads;    ///< The kernel keeps their pages locked.
     std::optional<ForcedReply> forced_reply;
     std::optional<TimePoint> resize_time;
+    std::optional<TimePoint> retention_time;  ///< Of the last close, while the file is retained.
     bool has_pages = false;
     bool has_had_reader = false;        ///< A read-only descriptor.
     bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
@@ -249,8 +250,6 @@ class PageCache {
     return forced_reply_deadlines_[file.value % forced_reply_deadlines_.size()];
   }
   void record_writeback_error(CachedFile& cached, const Error& error);
-  void erase_file(FileId file);
-  Task<> forget_file(FilePointer cached, uint64_t open_serial);
   Task<> invalidate_written_pages(FileRange range, Duration timeout);
   Task<> poll_read_only_files();
   Task<Status> poll_file(FileId file);
@@ -260,6 +259,14 @@ class PageCache {
   Task<Result<uint32_t>> get_min_loaded_link_count(FileId file);
   bool needs_load(const KernelAttributes& kernel, const Attributes& attributes) const;
   Task<Status> load_link_count(FileId file);
+
+  // In page_cache_closed_files.cc.
+  void retain_file(CachedFile& cached);
+  bool end_retention(CachedFile& cached, const Attributes& attributes);
+  void expire_retained_files();
+  Task<> forget_retained_file(FileId file);
+  Task<> forget_file(FilePointer cached, uint64_t open_serial);
+  void erase_file(FileId file);
 
   // In page_cache_extensions.cc.
   Task<> serve_size_update(FilePointer cached);
@@ -311,6 +318,8 @@ class PageCache {
   bool is_polling_ = false;
   std::atomic<bool> does_load_drop_pages_ = true;
   CreditPool closed_file_slots_;
+  const size_t max_retained_count_;
+  absl::btree_set<std::pair<TimePoint, FileId>> retained_files_;  ///< By `retention_time`.
   Condition retries_finished_;
   Condition size_update_changed_;
   TimePoint writeback_resume_time_;
