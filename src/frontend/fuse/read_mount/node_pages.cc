@@ -44,10 +44,6 @@ Status NodePages::start_threads(int root) {
   return threads_.start_threads({root}, [] { return 0; });
 }
 
-std::string NodePages::format_private_name(const ReadNode& node) {
-  return fmt::format("{:x}", node.id.value);
-}
-
 Task<Result<ReadResult>> NodePages::read_pages(NodePointer node, uint64_t offset, uint64_t length) {
   node->has_pages = true;
   const ByteRange range = {offset, offset + length};
@@ -69,8 +65,10 @@ Task<Result<ReadResult>> NodePages::read_pages(NodePointer node, uint64_t offset
     data = {};
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await file_system_.measure_attributes(node->file));
+    if (node->is_forgotten) co_return Error{EIO};
     get_changes(node).is_outdated = true;
-    CO_RETURN_IF_ERROR(co_await lower_size(node, attributes.size));
+    const auto lower = [&](int descriptor) { return lower_size(node, descriptor, attributes.size); };
+    CO_RETURN_IF_ERROR(co_await run_with_descriptor(node, std::cref(lower)));
   }
 }
 
@@ -91,7 +89,8 @@ Task<Result<Attributes>> NodePages::revalidate_node(NodePointer node, bool is_ou
   if (!changes.is_outdated || !notifier_.has_inode(node->id)) co_return attributes;
   changes.is_outdated = false;
   node->validated = attributes;
-  const Status status = co_await update_node(node, attributes.size);
+  const auto update = [&](int descriptor) { return update_node(node, descriptor, attributes.size); };
+  const Status status = co_await run_with_descriptor(node, std::cref(update));
   changes.is_outdated |= !status;
   CO_RETURN_IF_ERROR(status);
   co_return attributes;
@@ -102,8 +101,10 @@ Task<> NodePages::drop_pages(NodePointer node) {
   get_changes(node).is_outdated = true;
   const FileRange whole_pages = {node->id, 0, get_page_offset(node->size)};
   co_await drop_unlocked_pages(notifier_, whole_pages, node->pending_reads);
+  Task<Status> drop =
+      run_with_descriptor(node, std::bind_front(&NodePages::drop_last_page, this, node));
   // Another node's sync does not wait for longer.
-  if (!co_await wait_with_timeout(executor_, discard_status(drop_last_page(node)),
+  if (!co_await wait_with_timeout(executor_, discard_status(std::move(drop)),
                                   kMappedPageDropDelay / 2)) {
     std::ignore = co_await notifier_.invalidate_pages({node->id, whole_pages.end, kMaxFileSize}, 0);
   }
@@ -124,21 +125,21 @@ bool NodePages::has_changed(const ReadNode& node, const Attributes& attributes) 
 }
 
 /// Call it with `update_mutex`.
-Task<Status> NodePages::update_node(NodePointer node, uint64_t size) {
+Task<Status> NodePages::update_node(NodePointer node, int descriptor, uint64_t size) {
   ReadNode::Changes& changes = *node->changes;
   uint64_t stale_end = kMaxFileSize;
   if (size < node->size) {
-    CO_RETURN_IF_ERROR(co_await lower_size(node, size));
+    CO_RETURN_IF_ERROR(co_await lower_size(node, descriptor, size));
   } else {
     stale_end = get_page_offset(node->size);
     for (bool is_done = false; !is_done;) {
       while (changes.pending_resize_count > 0) co_await changes.resize_finished.wait();
       const std::pair state(node->size, node->short_read_count);
-      CO_RETURN_IF_ERROR(co_await drop_last_page(node));
+      CO_RETURN_IF_ERROR(co_await drop_last_page(node, descriptor));
       const Credit lock = co_await changes.size_mutex.acquire(1);
       if (size == node->size) break;
       is_done = state == std::pair(node->size, node->short_read_count);
-      if (is_done) CO_RETURN_IF_ERROR(co_await resize_node(node, size));
+      if (is_done) CO_RETURN_IF_ERROR(co_await resize_node(node, descriptor, size));
     }
   }
   if (!node->has_pages) co_return {};
@@ -146,19 +147,17 @@ Task<Status> NodePages::update_node(NodePointer node, uint64_t size) {
 }
 
 /// Drops a partial last page once no `read` is using it.
-Task<Status> NodePages::drop_last_page(NodePointer node) {
+Task<Status> NodePages::drop_last_page(NodePointer node, int descriptor) {
   const uint64_t offset = get_page_offset(node->size);
   if (!node->has_pages || offset == node->size) co_return {};
   bool& is_mapped = node->changes->has_mapped_last_page;
   const TimePoint deadline =
       executor_.get_time() + (is_mapped ? kMappedLastPageTimeout : kLastPageTimeout);
   do {
-    const int code = co_await run_with_descriptor(node, probe_slots_, [offset](int descriptor) {
-      return drop_unused_pages(descriptor, offset);
-    });
-    if (code == 0 || code == ENOENT) co_return {};
-    if (code != EBUSY)
-      co_return make_error(EIO, "cannot drop the last page of inode {}", node->file);
+    Credit slot = co_await probe_slots_.acquire(1);
+    if (co_await threads_.run_operation([=] { return drop_unused_pages(descriptor, offset); }) == 0)
+      co_return {};
+    slot = {};
     co_await sleep_for(1ms);
   } while (executor_.get_time() < deadline);
   is_mapped = true;
@@ -166,56 +165,47 @@ Task<Status> NodePages::drop_last_page(NodePointer node) {
 }
 
 /// Returns once no resize is changing the size, and that is at most `size`.
-Task<Status> NodePages::lower_size(NodePointer node, uint64_t size) {
+Task<Status> NodePages::lower_size(NodePointer node, int descriptor, uint64_t size) {
   const Credit lock = co_await node->changes->size_mutex.acquire(1);
   if (node->size <= size) co_return {};
-  co_return co_await resize_node(node, size);
+  co_return co_await resize_node(node, descriptor, size);
 }
 
 /// Returns once the kernel has `size`. The resize may go on waiting for page locks. Call it with
 /// `size_mutex`.
-Task<Status> NodePages::resize_node(NodePointer node, uint64_t size) {
+Task<Status> NodePages::resize_node(NodePointer node, int descriptor, uint64_t size) {
   const uint64_t old_size = std::exchange(node->size, size);
-  const Result<int> descriptor = co_await open_node(node);
-  if (!descriptor) {
-    node->size = old_size;
-    co_return descriptor.get_code() == ENOENT ? Status() : descriptor.get_error();
-  }
-  const Status status = co_await wait_for_size(node, *descriptor, old_size < size);
-  co_await close_descriptor(*descriptor);
-  // The kernel has one of the two. A size that is too high makes no READ end early.
-  if (!status) node->size = std::max(old_size, size);
-  co_return status;
-}
-
-Task<Status> NodePages::wait_for_size(NodePointer node, int descriptor, bool is_raised) {
   const TimePoint deadline = executor_.get_time() + kResizeTimeout;
   const auto is_finished = std::make_shared<bool>(true);
-  const auto size = std::make_shared<uint64_t>();
+  const auto kernel_size = std::make_shared<uint64_t>();
   while (executor_.get_time() < deadline) {
     const bool was_finished = *is_finished;
-    const int code = co_await threads_.run_operation(
-        [descriptor, size] { return query_size(descriptor, AT_STATX_DONT_SYNC, *size); });
-    if (code != 0) break;
-    if (*size == node->size) co_return {};
+    PrivateThreads::Operation measure = [descriptor, kernel_size] {
+      return query_size(descriptor, AT_STATX_DONT_SYNC, *kernel_size);
+    };
+    if (co_await threads_.run_operation(std::move(measure)) != 0) break;
+    if (*kernel_size == size) co_return {};
     // The kernel ignores a lower size if the inode has changed since its request.
     if (was_finished) {
       *is_finished = false;
       ++node->changes->pending_resize_count;
-      executor_.spawn(run_resize(node, is_raised, is_finished));
+      executor_.spawn(run_resize(node, descriptor, old_size < size, is_finished));
     }
     co_await sleep_for(100us);
   }
-  co_return make_error(EIO, "cannot set the kernel's size of inode {} to {}", node->file,
-                       node->size);
+  // The kernel has one of the two. With the higher one, no READ ends before its size.
+  node->size = std::max(old_size, size);
+  co_return make_error(EIO, "cannot set the kernel's size of inode {} to {}", node->file, size);
 }
 
-// `wait_for_size` checks the outcome.
-Task<> NodePages::run_resize(NodePointer node, bool is_raised, std::shared_ptr<bool> is_finished) {
+// `resize_node` checks the outcome.
+Task<> NodePages::run_resize(NodePointer node, int descriptor, bool is_raised,
+                             std::shared_ptr<bool> is_finished) {
   if (is_raised) {
     std::ignore = co_await notifier_.invalidate_pages({node->id}, node->size);
   } else {
-    co_await run_with_descriptor(node, resize_slots_, [](int descriptor) {
+    const Credit slot = co_await resize_slots_.acquire(1);
+    co_await threads_.run_operation([descriptor] {
       uint64_t size = 0;
       return query_size(descriptor, AT_STATX_FORCE_SYNC, size);
     });
@@ -225,35 +215,31 @@ Task<> NodePages::run_resize(NodePointer node, bool is_raised, std::shared_ptr<b
   node->changes->resize_finished.notify_all();
 }
 
-/// Returns a descriptor of `threads_`. Fails with ENOENT if the kernel does not have the inode.
-Task<Result<int>> NodePages::open_node(NodePointer node) {
-  if (!notifier_.has_inode(node->id)) co_return Error{ENOENT};
-  std::vector names = {format_private_name(*node)};
+/// Passes a descriptor of `threads_` to `operation`, unless the kernel has forgotten the node.
+Task<Status> NodePages::run_with_descriptor(NodePointer node, NodeOperation operation) {
+  if (!notifier_.has_inode(node->id)) co_return {};
+  std::vector names = {fmt::format("{:x}", node->id.value)};
   const auto descriptor = std::make_shared<int>();
-  const int code = co_await threads_.run_operation([root = root_, name = names[0], descriptor] {
+  PrivateThreads::Operation open = [root = root_, name = names[0], descriptor] {
     *descriptor = static_cast<int>(::syscall(SYS_openat, root, name.c_str(), O_RDONLY));
     return *descriptor < 0 ? errno : 0;
-  });
+  };
+  const int code = co_await threads_.run_operation(std::move(open));
   // The name would keep the kernel from forgetting the node.
   co_await notifier_.drop_entries(kRootDirectory.value, std::move(names));
-  if (code == ENOENT) co_return Error{ENOENT};
+  if (code == ENOENT) co_return {};
   if (code != 0) co_return make_error(EIO, "cannot open inode {} on the read mount", node->file);
-  co_return *descriptor;
+  const Status status = co_await operation(*descriptor);
+  executor_.spawn(close_descriptor(node, *descriptor));
+  co_return status;
 }
 
-Task<> NodePages::close_descriptor(int descriptor) {
+/// Before Linux 6.16, `close` takes the inode lock, which `lseek` holds during its GETATTR.
+Task<> NodePages::close_descriptor(NodePointer node, int descriptor) {
+  while (node->changes->pending_resize_count > 0) co_await node->changes->resize_finished.wait();
+  const Credit slot = co_await close_slots_.acquire(1);
   co_await threads_.run_operation(
-      [descriptor] { return ::syscall(SYS_close, descriptor) ? errno : 0; });
-}
-
-Task<int> NodePages::run_with_descriptor(NodePointer node, CreditPool& slots,
-                                         DescriptorFunction function) {
-  const Credit slot = co_await slots.acquire(1);
-  const Result<int> descriptor = co_await open_node(node);
-  if (!descriptor) co_return descriptor.get_code();
-  const int code = co_await threads_.run_operation(std::bind(std::move(function), *descriptor));
-  co_await close_descriptor(*descriptor);
-  co_return code;
+      [descriptor] { return ::syscall(SYS_close, descriptor) == 0 ? 0 : errno; });
 }
 
 }  // namespace mayfly

@@ -27,10 +27,9 @@ class NodePages {
   /// `root` is a descriptor of the mount.
   Status start_threads(int root);
 
-  /// Returns whether `thread` is one that opens nodes by `format_private_name`. Its READ requests
+  /// Returns whether `thread` is one that opens nodes by their ids. Its READ requests
   /// must fail, and its others get `ReadNode::size`. Thread-safe.
   bool has_thread(pid_t thread) const { return threads_.has_thread(thread); }
-  static std::string format_private_name(const ReadNode& node);
 
   Task<Result<ReadResult>> read_pages(NodePointer node, uint64_t offset, uint64_t length);
 
@@ -42,19 +41,18 @@ class NodePages {
   Task<> drop_pages(NodePointer node);
 
  private:
-  using DescriptorFunction = std::function<int(int descriptor)>;
-
   ReadNode::Changes& get_changes(const NodePointer& node);
   bool has_changed(const ReadNode& node, const Attributes& attributes);
-  Task<Status> update_node(NodePointer node, uint64_t size);
-  Task<Status> drop_last_page(NodePointer node);
-  Task<Status> lower_size(NodePointer node, uint64_t size);
-  Task<Status> resize_node(NodePointer node, uint64_t size);
-  Task<Status> wait_for_size(NodePointer node, int descriptor, bool is_raised);
-  Task<> run_resize(NodePointer node, bool is_raised, std::shared_ptr<bool> is_finished);
-  Task<Result<int>> open_node(NodePointer node);
-  Task<> close_descriptor(int descriptor);
-  Task<int> run_with_descriptor(NodePointer node, CreditPool& slots, DescriptorFunction function);
+  Task<Status> update_node(NodePointer node, int descriptor, uint64_t size);
+  Task<Status> drop_last_page(NodePointer node, int descriptor);
+  Task<Status> lower_size(NodePointer node, int descriptor, uint64_t size);
+  Task<Status> resize_node(NodePointer node, int descriptor, uint64_t size);
+  Task<> run_resize(NodePointer node, int descriptor, bool is_raised,
+                    std::shared_ptr<bool> is_finished);
+
+  using NodeOperation = std::function<Task<Status>(int descriptor)>;
+  Task<Status> run_with_descriptor(NodePointer node, NodeOperation operation);
+  Task<> close_descriptor(NodePointer node, int descriptor);
 
   Executor& executor_;
   FileSystem& file_system_;
@@ -67,6 +65,7 @@ class NodePages {
   /// A probe waits for a READ, that for a resize, and that for a further thread.
   CreditPool probe_slots_{PrivateThreads::kMaxThreadCount / 4};
   CreditPool resize_slots_{PrivateThreads::kMaxThreadCount / 2};
+  CreditPool close_slots_{PrivateThreads::kMaxThreadCount / 8};
 };
 
 }  // namespace mayfly
