@@ -8,6 +8,10 @@ State: open
   `fuse_kill_sb_anon`, and every later `sync` on the host hung.
 - **Cause:** the invalidating thread waits for a page lock and keeps the device open, and nothing can abort
   the connection.
-- **Fix:** none; it was not tried.
-- **Test:** none. It was not repeated, and a test would leave processes that cannot be killed.
-- **Cost:** none.
+- **Fix:** for notifications. Their threads have only a clone of the device, so the daemon's exit releases the device that has read the requests, and
+  `fuse_dev_release` fails those. The watchdog shares the clone, and fails later requests until these threads have ended. Open, by reasoning: the reply to an
+  asynchronous read into a mapping of the store can wait for a page lock too, and the kernel accepts it only from the first device. A notification
+  also stays if the watchdog is killed with the daemon and a request is still unread.
+- **Test:** `DeathDuringAnInvalidationFailsThePendingReadOfTheReadMount` in `tests/unit/fuse/mount_test.cc`. A detached mount cannot be aborted by root without fusectl either.
+  The open cases have none, since a test would leave processes that cannot be killed.
+- **Cost:** three threads for those replies. If the watchdog is paused when the daemon dies, calls wait for it instead of failing.

@@ -34,6 +34,7 @@ VISIBILITY_TESTS = {
     "preload/test_direct_descriptors.py": ["bypasses_the_page_cache and fopen_truncate",
                                            "keep_fcntl_locks", "after_the_mapping_ends",
                                            "handle_of_libc"],
+    "page_cache/test_read_mount.py": ["read_follows_a_later_writer", "mapping_by_id"],
     "s3/test_s3_mappings.py": ["get_has_the_stores"],
     "semantics/test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
     "page_cache/test_mapping_updates.py": ["fails_for_a_store", "msync_of_a_header"],

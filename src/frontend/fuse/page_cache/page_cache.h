@@ -18,7 +18,9 @@ namespace mayfly {
 ///
 /// The server keeps no model of the kernel's size: it measures it, and corrects it with
 /// `KernelDescriptors::load_attributes`, before it replies. The kernel ignores the attributes in
-/// the other replies for an open file. Opens keep the cache. The last close drops it, but an unchanged file is *retained* for a while, since the processes of a node read neighbouring parts of the same files.
+/// the other replies for an open file. Opens keep the cache. The last close drops it, but an
+/// unchanged file is *retained* for a while, since the processes of a node read neighbouring parts
+/// of the same files.
 ///
 /// The updates of one file run one at a time. They wait for its READ requests and writebacks, but
 /// only briefly for the kernel's inode lock. Methods run on the executor.
@@ -48,7 +50,8 @@ class PageCache {
   Task<Status> add_file(KernelFile file, Attributes attributes, bool is_emptied);
   Task<> remove_file(KernelFile file);
 
-  /// Starts dropping the pages of `file` if `remove_file` has removed its last handle, and has not retained it.
+  /// Starts dropping the pages of `file` if `remove_file` has removed its last handle, and has not
+  /// retained it.
   void drop_closed_file(FileId file);
 
   bool is_file_open(FileId file) const;

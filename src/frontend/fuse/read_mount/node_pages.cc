@@ -67,7 +67,9 @@ Task<Result<ReadResult>> NodePages::read_pages(NodePointer node, uint64_t offset
                         co_await file_system_.measure_attributes(node->file));
     if (node->is_forgotten) co_return Error{EIO};
     get_changes(node).is_outdated = true;
-    const auto lower = [&](int descriptor) { return lower_size(node, descriptor, attributes.size); };
+    const auto lower = [&](int descriptor) {
+      return lower_size(node, descriptor, attributes.size);
+    };
     CO_RETURN_IF_ERROR(co_await run_with_descriptor(node, std::cref(lower)));
   }
 }
@@ -89,7 +91,9 @@ Task<Result<Attributes>> NodePages::revalidate_node(NodePointer node, bool is_ou
   if (!changes.is_outdated || !notifier_.has_inode(node->id)) co_return attributes;
   changes.is_outdated = false;
   node->validated = attributes;
-  const auto update = [&](int descriptor) { return update_node(node, descriptor, attributes.size); };
+  const auto update = [&](int descriptor) {
+    return update_node(node, descriptor, attributes.size);
+  };
   const Status status = co_await run_with_descriptor(node, std::cref(update));
   changes.is_outdated |= !status;
   CO_RETURN_IF_ERROR(status);
