@@ -59,12 +59,9 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
   Connection* const connection = connect_to_device(file_.identity.device);
   if (connection == nullptr) return kUseMount;
   const FileId id = decode_inode_number(file_.identity.inode);
-  const MirrorReader& mirror = connection->get_mirror();
-  const LeaseId lease = mirror.get_lease_id();
-  const bool is_verified = verified_lease_.load() != LeaseId();
   SegmentCursor cursor(segments);
   uint64_t cached_length = 0;
-  if (const auto file = is_verified ? mirror.find_attributes(id, verified_lease_) : std::nullopt) {
+  if (const auto file = connection->get_mirror().find_attributes(id)) {
     length = std::clamp<int64_t>(static_cast<int64_t>(file->size) - offset, 0, length);
     if (!cursor.is_writable(length)) return kUseMount;
     cached_length = copy_cached_bytes(connection->get_blocks(), *file, offset, length, cursor);
@@ -76,7 +73,6 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
                                 .length = length - cached_length};
   const TransferResult result = transfer_data(*connection, request, cursor);
   if (result.error == ipc::kUseMount) return kUseMount;
-  if (result.error == 0 && !is_verified) verified_lease_ = lease;
   // A short count would pass for the end of the file, and the next read may not repeat the error.
   return result.error != 0 ? -result.error : static_cast<int64_t>(cached_length + result.length);
 }

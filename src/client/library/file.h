@@ -33,9 +33,6 @@ class File {
 
  private:
   MountedFile file_;
-  /// The node's lease id before the first successful request, or 0. Under any other, only the
-  /// daemon knows whether a lock has been revoked.
-  std::atomic<LeaseId> verified_lease_;
 };
 
 }  // namespace mayfly::client

@@ -11,6 +11,7 @@
 #include "client/library/call_scope.h"
 #include "client/library/file_writer.h"
 #include "client/library/kernel_reads.h"
+#include "client/library/path_resolver.h"
 #include "client/library/rename.h"
 #include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/reopen_interface.h"
@@ -167,7 +168,13 @@ int mayfly_fstat(mayfly_file* file, struct stat* status) {
 
 int mayfly_stat(const char* path, struct stat* status) {
   if (status == nullptr) return -EFAULT;
-  return call_kernel([&] { return ::stat(path, status); });
+  const auto file = client::resolve_path(AT_FDCWD, client::read_path_argument(path),
+                                         mayfly::ipc::ResolvePurpose::kStatus);
+  if (!file || file->attributes.type == mayfly::FileType::kSymlink) {
+    return call_kernel([&] { return ::stat(path, status); });
+  }
+  if (file->error == 0) *status = file->get_status();
+  return -file->error;
 }
 
 int mayfly_unlink(const char* path) {

@@ -2,11 +2,8 @@
 
 #include <fcntl.h>
 
-#include <cstring>
-
 #include "client/library/call_scope.h"
 #include "client/library/clock.h"
-#include "client/library/mount_list.h"
 
 namespace mayfly::client {
 namespace {
@@ -19,6 +16,8 @@ class LazyConnection {
  public:
   Connection* get_connection(std::string_view socket_name) {
     if (connection_ != nullptr) return connection_;
+    std::optional<CallScope> scope;
+    if (CallScope::is_available()) scope.emplace();
     const std::lock_guard lock(mutex_);
     if (connection_ == nullptr && get_time() >= next_attempt_time_) {
       connection_ = Connection::connect_to_daemon(socket_name, storage_.data());
@@ -46,12 +45,6 @@ void load_mount_list() {
   if (!file && (errno == EMFILE || errno == ENFILE)) return;  // The next call tries again.
   mount_list.read_file(file.get());
   has_mount_list = true;
-}
-
-const MountEntry* find_mount_of_device(dev_t device) {
-  const std::span<const MountEntry> mounts = mount_list.get_entries();
-  const auto mount = std::ranges::find(mounts, device, &MountEntry::device);
-  return mount == mounts.end() ? nullptr : &*mount;
 }
 
 std::optional<InodeIdentity> identify_store_inode(int directory, const char* path, int flags) {
@@ -102,13 +95,22 @@ std::optional<InodeIdentity> identify_store_path(int directory, const char* path
   return identify_store_inode(directory, path, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT);
 }
 
-bool has_mount_point_prefix(const char* path) {
-  const auto is_prefix = [path](const MountEntry& mount) {
-    const std::string_view directory = mount.directory;
-    return !directory.empty() && std::strncmp(path, directory.data(), directory.size()) == 0 &&
-           path[directory.size()] == '/';
-  };
-  return has_mounts() && std::ranges::any_of(mount_list.get_entries(), is_prefix);
+const MountEntry* find_mount_of_device(dev_t device) {
+  if (!has_mounts()) return nullptr;
+  const std::span<const MountEntry> mounts = mount_list.get_entries();
+  const auto mount = std::ranges::find(mounts, device, &MountEntry::device);
+  return mount == mounts.end() ? nullptr : &*mount;
+}
+
+const MountEntry* find_mount_of_path(std::string_view path) {
+  if (!has_mounts()) return nullptr;
+  const std::span<const MountEntry> mounts = mount_list.get_entries();
+  const auto mount = std::ranges::find_if(mounts, [path](const MountEntry& candidate) {
+    const size_t length = candidate.directory.size();
+    return length > 0 && path.starts_with(candidate.directory) &&
+           (path.size() == length || path[length] == '/');
+  });
+  return mount == mounts.end() ? nullptr : &*mount;
 }
 
 std::string_view find_socket_name(const char* directory) {
@@ -124,12 +126,19 @@ const char* get_mount_point(dev_t device) {
   return mount == nullptr || mount->directory.empty() ? "" : mount->directory.data();
 }
 
+MountUsage read_mount_usage(int descriptor, const MountEntry& mount) {
+  return mount_list.read_usage(descriptor, mount);
+}
+
+Connection* connect_to_mount(const MountEntry& mount) {
+  Connection* const connection =
+      connections[&mount - mount_list.get_entries().data()].get_connection(mount.socket_name);
+  return connection != nullptr && connection->is_usable() ? connection : nullptr;
+}
+
 Connection* connect_to_device(dev_t device) {
   const MountEntry* const mount = find_mount_of_device(device);
-  if (mount == nullptr) return nullptr;
-  Connection* const connection =
-      connections[mount - mount_list.get_entries().data()].get_connection(mount->socket_name);
-  return connection != nullptr && connection->is_usable() ? connection : nullptr;
+  return mount != nullptr ? connect_to_mount(*mount) : nullptr;
 }
 
 }  // namespace mayfly::client

@@ -3,6 +3,7 @@
 // The Mayfly mounts that existed when the process first needed them, and its connections to them.
 
 #include "client/library/connection.h"
+#include "client/library/mount_list.h"
 
 namespace mayfly::client {
 
@@ -15,8 +16,9 @@ std::optional<InodeIdentity> identify_store_file(int descriptor);
 /// Has the arguments of `fstatat`, and does not follow a symlink.
 std::optional<InodeIdentity> identify_store_path(int directory, const char* path);
 
-/// Returns whether the absolute `path` begins with the name of a mount point.
-bool has_mount_point_prefix(const char* path);
+/// These return null for other file systems. `path` must begin with the name of the mount point.
+const MountEntry* find_mount_of_device(dev_t device);
+const MountEntry* find_mount_of_path(std::string_view path);
 
 /// Returns the socket of the mount at `directory`, which may be null, or else of the first mount.
 std::string_view find_socket_name(const char* directory);
@@ -24,7 +26,12 @@ std::string_view find_socket_name(const char* directory);
 /// Returns "" if it is unknown.
 const char* get_mount_point(dev_t device);
 
-/// Returns the connection to the daemon of the mount that has `device`, or null. Needs a scope.
+/// Reads the mount table `descriptor` from its file offset. Not thread-safe.
+MountUsage read_mount_usage(int descriptor, const MountEntry& mount);
+
+/// These return the connection to a mount's daemon, or null. `CallScope::is_available()` must hold,
+/// or the caller must have a scope.
+Connection* connect_to_mount(const MountEntry& mount);
 Connection* connect_to_device(dev_t device);
 
 }  // namespace mayfly::client

@@ -51,6 +51,9 @@ class PrivateDescriptor {
     return function(get_verified_number());
   }
 
+  /// For calls that are harmless on any other file. Needs no `CallScope`.
+  int get_unverified_number() const { return number_; }
+
  private:
   int get_verified_number();
 

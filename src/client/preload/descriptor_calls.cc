@@ -9,6 +9,7 @@
 #include <cstdarg>
 #include <cstdio>
 
+#include "client/library/mount_monitor.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
@@ -152,6 +153,10 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       break;
     case SYS_io_submit:
       if (!revalidate_for_reads(get_integer(1), std::bit_cast<iocb**>(values[2]))) return -1;
+      break;
+    case SYS_setns:
+    case SYS_unshare:
+      client::report_namespace_change();
       break;
     case SYS_clone:
     case SYS_clone3:

@@ -13,7 +13,7 @@ int add_direct_open_flag(int directory, const char* path, int flags) {
       !client::is_memory_readable(path, 1)) {
     return flags;
   }
-  const bool starts_in_store = path[0] == '/' ? client::has_mount_point_prefix(path)
+  const bool starts_in_store = path[0] == '/' ? client::find_mount_of_path(path) != nullptr
                                               : client::identify_store_file(directory).has_value();
   return starts_in_store && is_mmap_intercepted() ? flags | kDirectOpenFlag : flags;
 }

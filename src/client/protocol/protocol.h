@@ -89,6 +89,9 @@ enum class Operation : uint32_t {
   /// Writes `length` bytes of the buffer. `handle` may be 0, and `flags` is the handle's epoch: see
   /// `ClientWrite`. `Reply::length` is the handle, or the epoch after `kRepeatWithEpoch`.
   kWrite,
+  /// Walks the path in the first `length` bytes of the buffer from `file`, and replaces it with an
+  /// `AttributeEntry`. `flags` is a `ResolvePurpose`.
+  kResolvePath,
 };
 
 /// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.

@@ -65,15 +65,14 @@ class SharedTable {
     return std::nullopt;
   }
 
-  /// Keeps an entry with the same key unless `entry.supersedes` it. Evicts another entry if its
-  /// set is full.
+  /// Replaces an entry with the same key. Evicts another entry if its set is full.
   void insert(const Entry& entry) {
     Set& set = get_set(entry.get_key());
     SequenceLocked<Entry>* target = nullptr;
     for (SequenceLocked<Entry>& way : set) {
       const Entry stored = *way.load();
       if (stored.get_key() == entry.get_key()) {
-        if (entry.supersedes(stored)) way.store(entry);
+        if (entry != stored) way.store(entry);
         return;
       }
       if (target == nullptr && stored.is_empty()) target = &way;

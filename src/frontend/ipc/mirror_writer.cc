@@ -1,8 +1,31 @@
 #include "frontend/ipc/mirror_writer.h"
 
 #include "base/check.h"
+#include "fs/io/file_state.h"
 
 namespace mayfly::ipc {
+
+AttributeEntry make_attribute_entry(const FileState& file, const Attributes& attributes) {
+  const auto is_record_lock_holder = [](const FileActivity::LockHolder& holder) {
+    return holder.owner.kind == LockKind::kPosix;
+  };
+  return {.file = attributes.id,
+          .size = attributes.size,
+          .version = attributes.version,
+          .mtime_ns = attributes.mtime_ns,
+          .ctime_ns = attributes.ctime_ns,
+          .atime_ns = attributes.has_atime ? attributes.atime_ns : attributes.mtime_ns,
+          .times_expiry = file.times_expiry,
+          .link_count = attributes.link_count,
+          .mode = static_cast<uint16_t>(attributes.mode),
+          .type = attributes.type,
+          .has_record_locks = file.activity && std::ranges::any_of(file.activity->lock_holders,
+                                                                   is_record_lock_holder)};
+}
+
+MirrorWriter::MirrorWriter(std::span<std::byte> region) : layout_(region) {
+  layout_.header->owner = ::geteuid();
+}
 
 void MirrorWriter::bind_to_thread() {
   pthread_mutexattr_t attributes;
@@ -15,16 +38,27 @@ void MirrorWriter::bind_to_thread() {
 }
 
 void MirrorWriter::publish_lease(MirroredLease lease) {
-  const MirroredLease published = *layout_.header->lease.load();
-  if (published.id != lease.id || published.expiry != lease.expiry) {
-    layout_.header->lease.store(lease);
-  }
+  if (has_stale_locks_) lease = {};
+  if (layout_.header->lease.load()->expiry != lease.expiry) layout_.header->lease.store(lease);
 }
 
-void MirrorWriter::publish_attributes(const Attributes& attributes) {
-  layout_.attributes.insert({attributes.id, attributes.size, attributes.version});
+void MirrorWriter::publish_attributes(const FileState& file) {
+  layout_.attributes.insert(make_attribute_entry(file, file.get_attributes()));
+}
+
+void MirrorWriter::publish_name(const EntryName& name, FileId file) {
+  layout_.names.insert({NameEntry::make_key(name.directory, name.name), file});
 }
 
 void MirrorWriter::withdraw_attributes(FileId file) { layout_.attributes.erase({file}); }
+
+void MirrorWriter::withdraw_name(const EntryName& name) {
+  layout_.names.erase(NameEntry::make_key(name.directory, name.name));
+}
+
+void MirrorWriter::set_stale_locks(bool has_stale_locks) {
+  has_stale_locks_ = has_stale_locks;
+  if (has_stale_locks) publish_lease({});
+}
 
 }  // namespace mayfly::ipc

@@ -5,11 +5,14 @@
 
 namespace mayfly::ipc {
 
+/// `attributes` are those of `file` at some instant.
+AttributeEntry make_attribute_entry(const FileState& file, const Attributes& attributes);
+
 /// The daemon's side of the mirror region. Methods run on the executor.
 class MirrorWriter final : public CacheObserver {
  public:
   /// `region` is zeroed, and outlives the thread that calls `bind_to_thread`.
-  explicit MirrorWriter(std::span<std::byte> region) : layout_(region) {}
+  explicit MirrorWriter(std::span<std::byte> region);
 
   /// Makes clients consider the daemon alive until the calling thread exits.
   void bind_to_thread();
@@ -17,11 +20,15 @@ class MirrorWriter final : public CacheObserver {
   /// Clients ignore the mirror after `lease.expiry`.
   void publish_lease(MirroredLease lease);
 
-  void publish_attributes(const Attributes& attributes) override;
+  void publish_attributes(const FileState& file) override;
+  void publish_name(const EntryName& name, FileId file) override;
   void withdraw_attributes(FileId file) override;
+  void withdraw_name(const EntryName& name) override;
+  void set_stale_locks(bool has_stale_locks) override;
 
  private:
   MirrorLayout layout_;
+  bool has_stale_locks_ = false;
 };
 
 }  // namespace mayfly::ipc

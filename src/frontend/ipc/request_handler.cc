@@ -1,6 +1,7 @@
 #include "frontend/ipc/request_handler.h"
 
 #include "frontend/ipc/mutation_requests.h"
+#include "frontend/ipc/path_requests.h"
 #include "fs/cache/file_cache.h"
 
 namespace mayfly::ipc {
@@ -38,6 +39,8 @@ Task<Reply> handle_request(const Context& context, Request request, std::span<st
       return serve_read(context, request, buffer);
     case Operation::kWrite:
       return serve_write(context, request, buffer);
+    case Operation::kResolvePath:
+      return serve_resolve_path(context, request, buffer);
   }
   return refuse_request();
 }

@@ -83,7 +83,7 @@ void Session::start_requests(SlotMask slots) {
 // A client that finds the lease expired sends a request, so renewals need no notification.
 void Session::publish_lease() {
   const Membership& membership = context_.membership;
-  mirror_.publish_lease({membership.get_lease_id(), membership.get_lease_expiry()});
+  mirror_.publish_lease({membership.has_lease() ? membership.get_lease_expiry() : TimePoint()});
 }
 
 Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {

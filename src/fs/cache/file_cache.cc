@@ -100,6 +100,7 @@ void FileCache::install_name(const PendingGrant& pending, FileState& file, const
   if (names_.contains({name.directory, name.name})) return;
   file.name = name;
   names_[{name.directory, file.name->name}] = &file;
+  if (observer_ != nullptr) observer_->publish_name(name, file.get_id());
   if (get_group_index(pending.shard_) != get_group_index(file.get_shard())) {
     file.group_hook.unlink();
     groups_.back().push_back(file);
@@ -108,7 +109,6 @@ void FileCache::install_name(const PendingGrant& pending, FileState& file, const
 
 void FileCache::install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant) {
   file.update_inode(std::move(grant.state));
-  if (file.inode.attributes.has_writer) pending.cache_.withdraw_attributes(file);
   if (pending.is_valid_for(file.get_id())) {
     file.hold = std::max(file.hold, grant.hold);
     if (grant.hold == Hold::kDelegated) file.backup_reads = grant.backup_reads;
@@ -120,6 +120,7 @@ void FileCache::install_inode(const PendingGrant& pending, FileState& file, Inod
   } else {
     file.times_expiry = TimePoint::max();
   }
+  if (!pending.cache_.export_attributes(file)) file.withdraw_attributes();
 }
 
 bool FileCache::has_pending_create(ShardId shard) const {
@@ -131,7 +132,7 @@ bool FileCache::has_pending_create(ShardId shard) const {
 
 FileId FileCache::release_file(FileState* file, ShardId shard) {
   if (file == nullptr) return {};
-  withdraw_attributes(*file);
+  file->withdraw_attributes();
   if (file->reference_count > 1) return {};
   take_back(file->get_id(), shard, true);
   return file->get_id();
@@ -147,15 +148,20 @@ bool FileCache::export_file(FileId id) {
   const auto found = files_.find(id);
   if (found == files_.end() || observer_ == nullptr) return false;
   FileState& file = *found->second;
+  if (file.name) observer_->publish_name(*file.name, id);
+  return export_attributes(file);
+}
+
+bool FileCache::export_attributes(FileState& file) {
   // After an eviction the inode no longer counts this node's writable handles.
   const bool has_writer = file.inode.attributes.has_writer ||
                           (file.activity && file.activity->writable_handle_count > 0);
-  if (!has_hold(file, Hold::kDelegated) || has_writer || file.may_have_exclusive_flock() ||
-      file.is_damaged()) {
+  if (observer_ == nullptr || !has_hold(file, Hold::kDelegated) || has_writer ||
+      file.may_have_exclusive_flock() || file.is_damaged() || file.inode.needs_read_report) {
     return false;
   }
-  file.is_exported = true;
-  observer_->publish_attributes(file.get_attributes());
+  file.observer = observer_;
+  observer_->publish_attributes(file);
   return true;
 }
 
@@ -169,10 +175,9 @@ std::optional<LockOwner> FileCache::find_delegated_lock(const FindDelegatedLock&
   return std::nullopt;
 }
 
-void FileCache::withdraw_attributes(FileState& file) {
-  if (std::exchange(file.is_exported, false) && observer_ != nullptr) {
-    observer_->withdraw_attributes(file.get_id());
-  }
+void FileCache::set_observer(CacheObserver* observer) {
+  for (const auto& [id, file] : files_) file->withdraw_attributes();
+  observer_ = observer;
 }
 
 std::optional<EntryLease> FileCache::begin_entry_lease(const EntryName& name, FileId id) {
@@ -205,7 +210,7 @@ void FileCache::remove_reference(FileState& file) {
   file.activity.reset();
   file.unlink();
   if (file.hold == Hold::kNone && !file.name) {
-    MAYFLY_CHECK(!file.is_exported);  // No recall could withdraw the observer's copy.
+    MAYFLY_CHECK(file.observer == nullptr);  // No recall could withdraw the observer's copy.
     files_.erase(file.get_id());
     return;
   }
@@ -213,7 +218,7 @@ void FileCache::remove_reference(FileState& file) {
   unused_text_bytes_ += count_text_bytes(file);
   while (files_.size() + unused_text_bytes_ / kBytesPerFile > capacity_ && !unused_files_.empty()) {
     FileState& oldest = unused_files_.front();
-    withdraw_attributes(oldest);
+    oldest.withdraw_attributes();
     drop_name(oldest);
     unused_text_bytes_ -= count_text_bytes(oldest);
     files_.erase(oldest.get_id());
@@ -224,6 +229,7 @@ void FileCache::drop_name(FileState& file) {
   if (!file.name) return;
   const size_t erased_count = names_.erase({file.name->directory, file.name->name});
   MAYFLY_CHECK(erased_count == 1);
+  if (observer_ != nullptr) observer_->withdraw_name(*file.name);
   file.name.reset();
 }
 
@@ -243,7 +249,7 @@ void FileCache::take_back(FileId id, ShardId shard, bool ends_hold, uint64_t las
   const FileRef file = get_file(id);
   if (file->name && get_entry_shard(context_.layout, *file->name) == shard) drop_name(*file);
   if (file->get_shard() != shard) return;
-  withdraw_attributes(*file);
+  file->withdraw_attributes();
   file->hold = std::min(file->hold, Hold::kHeld);
   if (ends_hold || file->reference_count == 1) end_hold(*file);
 }
@@ -273,7 +279,7 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
     for (FileState& file : groups_[index]) {
       if (file.name && has_moved(get_entry_shard(context_.layout, *file.name))) drop_name(file);
       if (!has_moved(file.get_shard())) continue;
-      withdraw_attributes(file);
+      file.withdraw_attributes();
       end_hold(file);
     }
   }

@@ -99,7 +99,8 @@ class FileCache {
   void end_entry_lease(const EntryLease& lease) { entry_leases_.remove_lease(lease.serial); }
 
   /// There is at most one observer. Null removes it.
-  void set_observer(CacheObserver* observer) { observer_ = observer; }
+  void set_observer(CacheObserver* observer);
+  CacheObserver* get_observer() const { return observer_; }
 
   /// Updates the node's mount. Without one, `UpdateMount` has no effect.
   using MountHandler = std::function<Task<MountState>(MountUpdate)>;
@@ -109,11 +110,10 @@ class FileCache {
   void set_cached_handles(CachedHandles* handles) { cached_handles_ = handles; }
   CachedHandles* get_cached_handles() const { return cached_handles_; }
 
-  /// Passes the attributes of file `id` to the observer if they are delegated, and returns whether
-  /// it has. Withdraws them before the delegation ends or the file gets a writer or an exclusive
-  /// `flock` lock.
+  /// Passes the name and the attributes of file `id` to the observer as far as they are delegated,
+  /// as every installation does, and returns whether it has passed the attributes. Withdraws them
+  /// before the delegation ends or the file gets a writer or an exclusive `flock` lock.
   bool export_file(FileId id);
-  void withdraw_attributes(FileState& file);
 
   std::optional<LockOwner> find_delegated_lock(const FindDelegatedLock& query);
 
@@ -132,6 +132,7 @@ class FileCache {
   size_t get_group_index(ShardId shard) const { return shard.value % (groups_.size() - 1); }
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
+  bool export_attributes(FileState& file);
   void drop_name(FileState& file);
   static void end_hold(FileState& file);
   void apply_view_change(std::span<const ShardId> changed);

@@ -81,7 +81,7 @@ Task<Status> mark_damaged(Client& client, FileId id, bool keeps_readable, Deadli
   if (!has_pending_requests(activity) && has_marks(client, *file, change)) co_return {};
   ++activity.damage_report_count;
   if (!keeps_readable) ++activity.unreadable_report_count;
-  client.cache.withdraw_attributes(*file);
+  file->withdraw_attributes();
   Task<Status> request = queue_request(client, std::move(file), change);
   if (client.node.membership.is_sole_survivor()) {
     // No other node can read the file until the request gets through.

@@ -13,6 +13,10 @@ void FileState::update_inode(InodeState state) {
     state.attributes.size = std::max(state.attributes.size, inode.attributes.size);
   }
   if (state.attributes.version < inode.attributes.version) return;
+  if (state.attributes.version != inode.attributes.version || state.attributes.has_writer ||
+      state.attributes.ctime_ns != inode.attributes.ctime_ns) {
+    withdraw_attributes();
+  }
   if (state.generation != inode.generation) filled_size = 0;
   inode = std::move(state);
 }

@@ -5,6 +5,7 @@
 
 #include "base/byte_range_set.h"
 #include "base/condition.h"
+#include "fs/api/cache_observer.h"
 #include "fs/api/file_system.h"
 #include "fs/io/sync_tracker.h"
 #include "fs/namespace/directory_activity.h"
@@ -108,7 +109,7 @@ struct FileState : ListHook {
   InodeState inode;  ///< Always has the id; the rest is current only under a delegation.
   Hold hold = Hold::kNone;
   std::optional<BackupReadGrant> backup_reads;  ///< Of the latest delegation.
-  bool is_exported = false;                     ///< The `CacheObserver` may have the attributes.
+  CacheObserver* observer = nullptr;            ///< Set while it may have the attributes.
   uint32_t reference_count = 0;
   uint32_t read_only_handle_count = 0;
   uint64_t filled_size = 0;  ///< In this generation, a range before it that has no data is a hole.
@@ -136,6 +137,10 @@ struct FileState : ListHook {
 
   bool is_damaged() const {
     return inode.attributes.is_damaged || (activity && activity->damage_report_count > 0);
+  }
+
+  void withdraw_attributes() {
+    if (observer != nullptr) std::exchange(observer, nullptr)->withdraw_attributes(get_id());
   }
 
   /// Adopts `state` unless a newer one is known.

@@ -52,6 +52,12 @@ Task<Status> confirm_holder(Client& client, FileState& file, LockHolder expected
   co_return {};
 }
 
+void report_stale_locks(const Client& client) {
+  if (CacheObserver* observer = client.cache.get_observer()) {
+    observer->set_stale_locks(!client.files_with_stale_locks.empty());
+  }
+}
+
 /// Runs while `file` has unconfirmed or revoked locks.
 Task<> watch_locks(Client& client, FileRef file) {
   FileActivity& activity = file->get_activity();
@@ -71,6 +77,7 @@ Task<> watch_locks(Client& client, FileRef file) {
     }
   }
   client.files_with_stale_locks.erase(file->get_id());
+  report_stale_locks(client);
 }
 
 }  // namespace
@@ -97,6 +104,7 @@ void confirm_all_locks(Client& client) {
 
 void confirm_locks(Client& client, FileState& file) {
   if (!client.files_with_stale_locks.emplace(file.get_id(), &file).second) return;
+  report_stale_locks(client);
   client.node.executor.spawn(watch_locks(client, client.cache.get_file(file.get_id())));
 }
 

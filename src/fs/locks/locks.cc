@@ -169,9 +169,9 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   };
   LockHolder& holder = get_holder();
   holder.is_sent = true;
+  file.withdraw_attributes();
   if (request.lock.is_flock(LockType::kExclusive)) {
     holder.may_exclude_readers = true;
-    client.cache.withdraw_attributes(file);
     request.sender_has_delegated_locks =
         client.cache.find_delegated_lock({request.file, owner}).has_value();
   }

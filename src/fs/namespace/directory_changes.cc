@@ -192,6 +192,7 @@ Task<> DirectoryChange::record_change(RequestScope scope) {
   Executor& executor = client_.node.executor;
   activity.unpublished->time_ns = get_next_directory_time(ctime_ns, executor.get_wall_time_ns());
   activity.last_change_time = executor.get_time();
+  if (directory.observer != nullptr) directory.observer->publish_attributes(directory);
 }
 
 Task<Status> publish_entry_changes(Client& client, FileState& directory, RequestScope scope) {

@@ -18,8 +18,11 @@ TEST_F(FileCacheDeathTest, FileIsReleasedDuringAMutation) {
 }
 
 TEST_F(FileCacheDeathTest, FileIsForgottenWhileItIsExported) {
-  const auto forget_file = [&] { cache.get_file(file.id)->is_exported = true; };
-  EXPECT_DEATH(forget_file(), "is_exported");
+  // The check ends the process before anything calls the observer.
+  const auto forget_file = [&] {
+    cache.get_file(file.id)->observer = reinterpret_cast<CacheObserver*>(&cache);
+  };
+  EXPECT_DEATH(forget_file(), "observer == nullptr");
 }
 
 }  // namespace

@@ -14,8 +14,12 @@ class MirrorTest : public testing::Test {
   void SetUp() override {
     cache.set_observer(&writer);
     cluster.client.look_up(file.name).get();
+    ASSERT_TRUE(has_attributes() && has_name());
     ASSERT_TRUE(cache.export_file(file.id));
-    ASSERT_TRUE(has_attributes());
+  }
+
+  bool has_name() const {
+    return layout.names.find(NameEntry::make_key(file.name.directory, file.name.name)).has_value();
   }
 
   bool has_attributes() const { return layout.attributes.find({file.id}).has_value(); }
@@ -49,7 +53,7 @@ TEST_F(MirrorTest, LocalChangeWithdrawsAttributes) {
 TEST_F(MirrorTest, EvictionWithdrawsEverything) {
   cluster.pause_and_evict(kClient);
   cluster.rejoin_node(kClient);
-  EXPECT_FALSE(has_attributes());
+  EXPECT_FALSE(has_attributes() || has_name());
 }
 
 TEST_F(MirrorTest, WritableHandlePreventsExportAfterAnEviction) {
@@ -62,7 +66,48 @@ TEST_F(MirrorTest, WritableHandlePreventsExportAfterAnEviction) {
 
 TEST_F(MirrorTest, UnlinkWithdrawsAttributes) {
   cluster.observer.unlink_file(file.name).get();
+  EXPECT_FALSE(has_attributes() || has_name());
+}
+
+TEST_F(MirrorTest, RenameWithdrawsName) {
+  cluster.observer.rename_entry(file.name, {kRootDirectory, "moved"}).get();
+  EXPECT_FALSE(has_name());
+}
+
+TEST_F(MirrorTest, LocalCreateUpdatesTheTimesOfItsDirectory) {
+  for (const char* name : {"first", "second"}) {
+    cluster.run_for(10ms);
+    cluster.client.make_directory({kRootDirectory, name}).get();
+    EXPECT_EQ(layout.attributes.find({kRootDirectory}).value().mtime_ns,
+              cache.get_file(kRootDirectory)->get_attributes().mtime_ns);
+  }
+}
+
+TEST_F(MirrorTest, RecordLockMarksTheEntry) {
+  const FileHandle handle = cluster.client.open_file(file.id).get();
+  cluster.client.set_lock(handle, {{LockKind::kPosix}, {LockType::kShared}}).get();
   EXPECT_FALSE(has_attributes());
+  ASSERT_TRUE(cache.export_file(file.id));
+  EXPECT_TRUE(layout.attributes.find({file.id}).value().has_record_locks);
+}
+
+TEST_F(MirrorTest, RevokedLockHidesTheLeaseUntilItsUnlock) {
+  const auto publish_lease = [&] {
+    writer.publish_lease({TimePoint::max()});
+    return layout.header->lease.load()->expiry == TimePoint::max();
+  };
+  const FileHandle handle = cluster.client.open_file(file.id).get();
+  cluster.client.set_lock(handle, {{LockKind::kFlock}, {LockType::kShared}}).get();
+  cluster.pause_and_evict(kClient);
+  cluster.observer
+      .set_lock(cluster.observer.open_file(file.id).get(),
+                {{LockKind::kFlock}, {LockType::kExclusive}})
+      .get();
+  cluster.rejoin_node(kClient);
+  EXPECT_FALSE(publish_lease());
+  cluster.client.set_lock(handle, {{LockKind::kFlock}, {LockType::kUnlocked}}).get();
+  cluster.run_for(1s);
+  EXPECT_TRUE(publish_lease());
 }
 
 TEST_F(MirrorTest, ClientCanNeitherWriteNorResizeRegion) {
