@@ -14,16 +14,16 @@ namespace {
 
 using ipc::SlotMask;
 using ipc::SlotState;
+using HelloDescriptors = std::array<FileDescriptor, ipc::kMaxHelloDescriptorCount>;
 
 /// How often a waiting thread checks for signals and for the daemon's exit.
 constexpr std::chrono::milliseconds kCheckInterval = 50ms;
 
-/// Returns the descriptors of the regions, which are invalid if the daemon has refused.
-std::array<FileDescriptor, ipc::kRegionCount> receive_hello(int socket,
-                                                            ipc::HelloMessage& message) {
+/// The descriptors are invalid if the daemon has refused.
+HelloDescriptors receive_hello(int socket, ipc::HelloMessage& message) {
   pollfd readable = {socket, POLLIN};
   while (::poll(&readable, 1, kCheckInterval.count()) == 0) CallScope::deliver_unhandled_signals();
-  std::array<FileDescriptor, ipc::kRegionCount> descriptors;
+  HelloDescriptors descriptors;
   if (::recvmsg(socket, &message.header, MSG_CMSG_CLOEXEC) <= 0) return descriptors;
   if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
     const size_t count = (control->cmsg_len - CMSG_LEN(0)) / sizeof(int);
@@ -67,7 +67,7 @@ Connection* Connection::connect_to_daemon(std::string_view socket_name, void* st
     return nullptr;
   }
   ipc::HelloMessage message;
-  const auto descriptors = receive_hello(socket.get(), message);
+  HelloDescriptors descriptors = receive_hello(socket.get(), message);
   if (message.hello.version != ipc::kProtocolVersion) return nullptr;
   std::array<ipc::Mapping, ipc::kRegionCount> regions;
   for (size_t index = 0; index < regions.size(); ++index) {
@@ -77,18 +77,22 @@ Connection* Connection::connect_to_daemon(std::string_view socket_name, void* st
   }
   PrivateDescriptor* const kept = PrivateDescriptor::create(std::move(socket));
   if (kept == nullptr) return nullptr;
-  return new (storage) Connection(*kept, message.hello.time - start_time, std::move(regions));
+  return new (storage) Connection(*kept, message.hello.time - start_time, std::move(regions),
+                                  {std::move(descriptors[ipc::kReadRootIndex]),
+                                   std::move(descriptors[ipc::kIdDirectoryIndex])});
 }
 
 Connection::Connection(PrivateDescriptor& socket, Duration max_clock_offset,
-                       std::array<ipc::Mapping, ipc::kRegionCount> regions)
+                       std::array<ipc::Mapping, ipc::kRegionCount> regions,
+                       ReadMountLink read_mount)
     : socket_(socket),
       regions_(std::move(regions)),
       header_(
           *reinterpret_cast<ipc::SessionHeader*>(regions_[ipc::kSessionRegion].get_bytes().data())),
       buffer_(regions_[ipc::kSessionRegion].get_bytes().subspan(sizeof(ipc::SessionHeader))),
       mirror_(regions_[ipc::kMirrorRegion].get_bytes(), max_clock_offset),
-      blocks_(regions_[ipc::kBlockRegion].get_bytes()) {}
+      blocks_(regions_[ipc::kBlockRegion].get_bytes()),
+      read_mount_(read_mount) {}
 
 Call Connection::begin_call(size_t buffer_size, bool may_wait) {
   const size_t count =

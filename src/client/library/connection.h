@@ -2,6 +2,7 @@
 
 #include "client/library/mirror_reader.h"
 #include "client/library/private_descriptor.h"
+#include "client/library/read_mount_link.h"
 #include "client/library/ticket_queue.h"
 #include "frontend/ipc/mapping.h"
 #include "fs/cache/block_table.h"
@@ -52,6 +53,7 @@ class Connection {
 
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }
+  const ReadMountLink& get_read_mount() const { return read_mount_; }
   size_t get_buffer_size() const { return buffer_.size(); }
 
   /// Reserves a slot with `buffer_size` bytes, at most `get_buffer_size()`. Fails if the connection
@@ -69,7 +71,7 @@ class Connection {
   friend class Call;
 
   Connection(PrivateDescriptor& socket, Duration max_clock_offset,
-             std::array<ipc::Mapping, ipc::kRegionCount> regions);
+             std::array<ipc::Mapping, ipc::kRegionCount> regions, ReadMountLink read_mount);
 
   ipc::SlotMask reserve_slots(size_t count);
   ipc::SlotMask wait_for_slots(size_t count);
@@ -83,6 +85,7 @@ class Connection {
   const std::span<std::byte> buffer_;
   const MirrorReader mirror_;
   const BlockTable blocks_;
+  const ReadMountLink read_mount_;
   std::atomic<bool> is_socket_lost_ = false;
   std::atomic<ipc::SlotMask> reserved_slots_ = 0;
   TicketQueue slot_waiters_;

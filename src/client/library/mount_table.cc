@@ -37,6 +37,18 @@ constinit Mutex mount_list_mutex;
 std::atomic<bool> has_mount_list = false;
 constinit MountList mount_list;
 constinit std::array<LazyConnection, MountList::kMaxMountCount> connections;
+/// By the index of the mount. A child keeps them, since it inherits descriptors of these devices.
+constinit std::array<std::atomic<dev_t>, MountList::kMaxMountCount> read_devices;
+constinit std::atomic<bool> has_read_device = false;
+
+const MountEntry* find_mount_of_read_device(dev_t device) {
+  if (!has_read_device || device == 0) return nullptr;
+  const std::span<const MountEntry> mounts = mount_list.get_entries();
+  for (size_t index = 0; index < mounts.size(); ++index) {
+    if (read_devices[index] == device) return &mounts[index];
+  }
+  return nullptr;
+}
 
 void load_mount_list() {
   const std::lock_guard lock(mount_list_mutex);
@@ -99,8 +111,12 @@ const MountEntry* find_mount_of_device(dev_t device) {
   if (!has_mounts()) return nullptr;
   const std::span<const MountEntry> mounts = mount_list.get_entries();
   const auto mount = std::ranges::find(mounts, device, &MountEntry::device);
-  return mount == mounts.end() ? nullptr : &*mount;
+  return mount == mounts.end() ? find_mount_of_read_device(device) : &*mount;
 }
+
+bool has_read_mounts() { return has_read_device; }
+
+bool is_read_mount_device(dev_t device) { return find_mount_of_read_device(device) != nullptr; }
 
 const MountEntry* find_mount_of_path(std::string_view path) {
   if (!has_mounts()) return nullptr;
@@ -131,9 +147,15 @@ MountUsage read_mount_usage(int descriptor, const MountEntry& mount) {
 }
 
 Connection* connect_to_mount(const MountEntry& mount) {
-  Connection* const connection =
-      connections[&mount - mount_list.get_entries().data()].get_connection(mount.socket_name);
-  return connection != nullptr && connection->is_usable() ? connection : nullptr;
+  const size_t index = &mount - mount_list.get_entries().data();
+  Connection* const connection = connections[index].get_connection(mount.socket_name);
+  if (connection == nullptr || !connection->is_usable()) return nullptr;
+  if (const dev_t device = connection->get_read_mount().get_device();
+      read_devices[index] != device) {
+    read_devices[index] = device;
+    has_read_device = true;
+  }
+  return connection;
 }
 
 Connection* connect_to_device(dev_t device) {

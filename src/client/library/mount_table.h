@@ -20,6 +20,10 @@ std::optional<InodeIdentity> identify_store_path(int directory, const char* path
 const MountEntry* find_mount_of_device(dev_t device);
 const MountEntry* find_mount_of_path(std::string_view path);
 
+/// A read mount counts as a part of its store once this process or an ancestor has connected.
+bool has_read_mounts();
+bool is_read_mount_device(dev_t device);
+
 /// Returns the socket of the mount at `directory`, which may be null, or else of the first mount.
 std::string_view find_socket_name(const char* directory);
 

@@ -25,7 +25,6 @@ constinit std::atomic<uint64_t> store_path_count = 0;
   const char* const variable = std::getenv("MAYFLY_FAST_PATHS");
   const std::string_view mode = variable != nullptr ? variable : "";
   if (mode != "never") kernel_path_count = mode == "always" ? 0 : kDefaultKernelPathCount;
-  ::pthread_atfork(nullptr, nullptr, [] { store_path_count = 0; });
 }
 
 /// Counts a path of a store, and returns whether the process has had enough of them.
@@ -137,6 +136,19 @@ struct stat ResolvedFile::get_status() const {
   status.st_dev = mount->device;
   return status;
 }
+
+std::optional<ResolvedFile> resolve_open_file(const MountedFile& file) {
+  const MountEntry* const mount = find_mount_of_device(file.identity.device);
+  Connection* const connection =
+      file.is_on_read_mount && mount ? connect_to_mount(*mount) : nullptr;
+  if (connection == nullptr) return std::nullopt;
+  const auto attributes =
+      connection->get_mirror().find_attributes(decode_inode_number(file.identity.inode));
+  if (!attributes) return std::nullopt;
+  return ResolvedFile{0, *attributes, file.owner, mount, connection};
+}
+
+void restart_path_count() { store_path_count = 0; }
 
 std::string_view read_path_argument(const char* path) {
   if (!has_mounts() || !is_memory_readable(path, 1)) return {};

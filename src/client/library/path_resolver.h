@@ -7,7 +7,7 @@
 
 #include <sys/stat.h>
 
-#include "client/library/mount_table.h"
+#include "client/library/file.h"
 #include "client/protocol/path_walk.h"
 
 namespace mayfly::client {
@@ -35,5 +35,12 @@ std::string_view read_path_argument(const char* path);
 /// if the caller must use the kernel.
 std::optional<ResolvedFile> resolve_path(int directory, std::string_view path,
                                          ipc::ResolvePurpose purpose);
+
+/// Returns the mirror's attributes of the file that a descriptor of the read mount has open.
+std::optional<ResolvedFile> resolve_open_file(const MountedFile& file);
+
+/// Leaves the next paths to the kernel again. Call it when the process starts another, which shares
+/// its descriptors: those of a shell should be on the main mount.
+void restart_path_count();
 
 }  // namespace mayfly::client

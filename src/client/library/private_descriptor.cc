@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <array>
 #include <memory>
@@ -30,7 +32,8 @@ constinit Registry registry;
 std::optional<InodeIdentity> identify_path(int directory, const char* path, int flags) {
   struct statx status = {};
   flags |= AT_STATX_DONT_SYNC;
-  if (::statx(directory, path, flags, STATX_TYPE | STATX_INO, &status) != 0) return std::nullopt;
+  // The preload library's `statx` would hide the device of a read mount.
+  if (::syscall(SYS_statx, directory, path, flags, STATX_TYPE | STATX_INO, &status) != 0) return {};
   return InodeIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
                        static_cast<mode_t>(status.stx_mode & S_IFMT)};
 }

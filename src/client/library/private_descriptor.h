@@ -53,6 +53,7 @@ class PrivateDescriptor {
 
   /// For calls that are harmless on any other file. Needs no `CallScope`.
   int get_unverified_number() const { return number_; }
+  dev_t get_device() const { return identity_.device; }
 
  private:
   int get_verified_number();

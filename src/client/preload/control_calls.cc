@@ -1,4 +1,4 @@
-// The replacement of `ioctl`.
+// The replacements of `ioctl` and `isatty`.
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
@@ -9,6 +9,7 @@
 
 #include "client/library/mount_table.h"
 #include "client/library/user_memory.h"
+#include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
@@ -22,13 +23,25 @@ bool has_permanent_direct_open_flag(int descriptor) {
          (call_kernel(SYS_fcntl, descriptor, F_GETFL) & kDirectOpenFlag) != 0;
 }
 
+/// Returns whether `descriptor` is known to be no terminal. The kernel would ask the daemon.
+bool refuse_terminal_call(int descriptor) {
+  if (!find_tracked_file(descriptor)) return false;
+  errno = ENOTTY;
+  return true;
+}
+
 }  // namespace
+
+MAYFLY_INTERPOSE(int, isatty, int descriptor) {
+  return refuse_terminal_call(descriptor) ? 0 : next_isatty(descriptor);
+}
 
 MAYFLY_INTERPOSE(int, ioctl, int descriptor, unsigned long command, ...) {
   va_list arguments;
   va_start(arguments, command);
   void* const argument = va_arg(arguments, void*);
   va_end(arguments);
+  if (command == TCGETS && refuse_terminal_call(descriptor)) return -1;
   // The kernel accepts only the state that the file has, and the application takes that to be off.
   if (static_cast<unsigned>(command) == FIOASYNC && has_permanent_direct_open_flag(descriptor) &&
       client::is_memory_readable(argument, sizeof(int))) {

@@ -15,6 +15,7 @@
 #include "client/preload/interpose.h"
 #include "client/preload/mapping_calls.h"
 #include "client/preload/mapping_writebacks.h"
+#include "client/preload/read_mount_opens.h"
 #include "client/preload/revalidation.h"
 #include "client/preload/watch_calls.h"
 
@@ -163,9 +164,15 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
     case SYS_sendmsg:
       prepare_inheritance();
       break;
+    case SYS_flock:
+      prepare_flock(get_integer(0));
+      break;
+    case SYS_fcntl:
+      if (!revalidate_for_lock(get_integer(0), get_integer(1), std::bit_cast<void*>(values[2])))
+        return -1;
+      [[fallthrough]];
     case SYS_copy_file_range:
     case SYS_dup:
-    case SYS_fcntl:
     case SYS_lseek:
     case SYS_preadv2:
     case SYS_read:

@@ -34,6 +34,15 @@ bool is_entry_current(int descriptor) {
   return entry.is_tracked && client::identify_descriptor(descriptor) == entry.file.get_identity();
 }
 
+/// Needs both mutexes of `entry`.
+void assign_file(Entry& entry, const client::MountedFile& file) {
+  std::construct_at(&entry.file, file);
+  std::construct_at(&entry.writer, file);
+  ++entry.open_serial;
+  entry.offset_user_count = 0;
+  entry.is_tracked = true;
+}
+
 /// The child uses the descriptors that it inherits through the mount.
 void reset_after_fork() {
   for (Entry& entry : std::span(entries).first(descriptor_limit.exchange(0))) {
@@ -53,27 +62,56 @@ bool is_tracked(int descriptor) {
 
 int get_descriptor_limit() { return descriptor_limit; }
 
-void track_descriptor(int descriptor) {
+bool is_trackable(int descriptor) {
   // stdio uses the standard descriptors through calls inside libc.
-  if (descriptor <= STDERR_FILENO || descriptor >= kMaxDescriptorCount ||
-      !client::CallScope::is_available()) {
-    return;
-  }
-  const std::optional<client::MountedFile> file = client::find_mounted_file(descriptor);
-  run_in_scope(file || is_tracked(descriptor), [&] {
-    if (!file) return release_descriptor(descriptor);
+  return descriptor > STDERR_FILENO && descriptor < kMaxDescriptorCount;
+}
+
+void track_descriptor(int descriptor) {
+  if (!is_trackable(descriptor) || !client::CallScope::is_available()) return;
+  if (const auto file = client::find_mounted_file(descriptor)) return track_file(descriptor, *file);
+  run_in_scope(is_tracked(descriptor), [&] { release_descriptor(descriptor); });
+}
+
+void track_file(int descriptor, const client::MountedFile& file) {
+  run_in_scope(true, [&] {
     for (int limit = descriptor_limit; limit <= descriptor;) {
       descriptor_limit.compare_exchange_weak(limit, descriptor + 1);
     }
     Entry& entry = entries[descriptor];
     const std::lock_guard lock(entry.mutex);
     const std::lock_guard file_lock(entry.file_mutex);
-    std::construct_at(&entry.file, *file);
-    ++entry.open_serial;
-    std::construct_at(&entry.writer, *file);
-    entry.offset_user_count = 0;
-    entry.is_tracked = true;
+    assign_file(entry, file);
   });
+}
+
+std::optional<client::MountedFile> find_tracked_file(int descriptor) {
+  std::optional<client::MountedFile> file;
+  run_in_scope(is_tracked(descriptor), [&] {
+    const std::shared_lock lock(entries[descriptor].file_mutex);
+    if (is_entry_current(descriptor)) file = entries[descriptor].file.get_description();
+  });
+  return file;
+}
+
+std::optional<client::ResolvedFile> resolve_descriptor(int descriptor) {
+  if (!client::has_read_mounts()) return std::nullopt;
+  const std::optional<client::MountedFile> file = find_tracked_file(descriptor);
+  return file ? client::resolve_open_file(*file) : std::nullopt;
+}
+
+void replace_unshared_descriptor(int descriptor,
+                                 absl::FunctionRef<int(const client::MountedFile&)> open_file) {
+  if (!is_tracked(descriptor)) return;
+  Entry& entry = entries[descriptor];
+  const std::lock_guard lock(entry.mutex);
+  const std::lock_guard file_lock(entry.file_mutex);
+  if (entry.offset_user_count > 0 || !is_entry_current(descriptor)) return;
+  const FileDescriptor replacement(open_file(entry.file.get_description()));
+  const auto file = replacement ? client::find_mounted_file(replacement.get()) : std::nullopt;
+  if (!file || ::lseek(replacement.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET) < 0) return;
+  const int flags = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
+  if (::dup3(replacement.get(), descriptor, flags) == descriptor) assign_file(entry, *file);
 }
 
 uint64_t add_offset_user(int descriptor) {
@@ -96,6 +134,7 @@ void remove_offset_user(int descriptor, uint64_t open_serial) {
 }
 
 void prepare_inheritance() {
+  client::restart_path_count();
   for (int descriptor = 0; descriptor < descriptor_limit; ++descriptor) add_offset_user(descriptor);
 }
 

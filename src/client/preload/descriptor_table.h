@@ -3,7 +3,9 @@
 // The descriptors whose reads and writes may use shared memory. Each is the kernel's own descriptor
 // of the mount, so a call that the library misses is still right. Functions are thread-safe.
 
-#include "client/library/file.h"
+#include <absl/functional/function_ref.h>
+
+#include "client/library/path_resolver.h"
 
 namespace mayfly::preload {
 
@@ -17,6 +19,16 @@ int get_descriptor_limit();
 
 /// Tracks `descriptor`, which the kernel has just opened, if it refers to a file of a store.
 void track_descriptor(int descriptor);
+
+/// As above, for a descriptor that `is_trackable` and that has `file` open.
+bool is_trackable(int descriptor);
+void track_file(int descriptor, const client::MountedFile& file);
+
+/// Returns nothing unless `descriptor` is tracked.
+std::optional<client::MountedFile> find_tracked_file(int descriptor);
+
+/// Returns nothing unless `descriptor` is tracked on the read mount, and the mirror has its file.
+std::optional<client::ResolvedFile> resolve_descriptor(int descriptor);
 
 /// The library cannot transfer at the file offset and advance it in one step, as the kernel does.
 /// So it leaves that to the kernel while the offset has another user: a duplicate, another process,
@@ -45,6 +57,11 @@ int64_t read_segments(int descriptor, std::span<const iovec> segments,
 /// As `read_segments`.
 int64_t write_segments(int descriptor, std::span<const iovec> segments,
                        std::optional<int64_t> offset);
+
+/// Replaces a tracked `descriptor` whose offset has no other user by the result of `open_file`,
+/// unless that is -1, and keeps its offset.
+void replace_unshared_descriptor(int descriptor,
+                                 absl::FunctionRef<int(const client::MountedFile&)> open_file);
 
 /// Stops tracking `descriptor`, which the caller then closes or replaces.
 void release_descriptor(int descriptor);

@@ -88,6 +88,14 @@ MAYFLY_INTERPOSE(ssize_t, preadv2, int descriptor, const iovec* segments, int co
 MAYFLY_ALIAS(preadv64v2, preadv2);
 
 MAYFLY_INTERPOSE(off_t, lseek, int descriptor, off_t offset, int whence) {
+  // The kernel would ask the daemon for the size.
+  const auto file =
+      whence == SEEK_END && offset <= 0 ? resolve_descriptor(descriptor) : std::nullopt;
+  if (const off_t end = file ? static_cast<off_t>(file->attributes.size) : -1;
+      file && end + offset >= 0) {
+    offset += end;
+    whence = SEEK_SET;
+  }
   return use_kernel_offset(descriptor, [&] { return next_lseek(descriptor, offset, whence); });
 }
 MAYFLY_ALIAS(lseek64, lseek);

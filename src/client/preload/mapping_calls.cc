@@ -16,6 +16,7 @@
 #include "client/library/mount_table.h"
 #include "client/preload/interpose.h"
 #include "client/preload/mapping_writebacks.h"
+#include "client/preload/read_mount_opens.h"
 #include "client/preload/reopen.h"
 #include "client/preload/shared_mappings.h"
 
@@ -35,7 +36,9 @@ constinit std::atomic<decltype(&::mmap)> first_mmap = nullptr;
 
 /// Returns `map_descriptor` for a descriptor that uses the page cache, if `descriptor` needs one.
 void* map_cached_descriptor(int descriptor, auto map_descriptor) {
-  const int reopened = open_mapping_descriptor(descriptor);
+  // A mapping of the read mount would not show the stores of a later writable one on this node.
+  int reopened = open_main_descriptor(descriptor);
+  if (reopened < 0) reopened = open_mapping_descriptor(descriptor);
   if (reopened < 0) return map_descriptor(descriptor);
   void* const result = map_descriptor(reopened);
   const int error = errno;

@@ -8,6 +8,7 @@
 #include "client/preload/descriptor_table.h"
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
+#include "client/preload/read_mount_opens.h"
 
 namespace mayfly::preload {
 namespace {
@@ -27,6 +28,7 @@ MAYFLY_INTERPOSE(int, open, const char* path, int flags, ...) {
   va_start(arguments, flags);
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
+  if (const auto result = try_open_on_read_mount(AT_FDCWD, path, flags)) return *result;
   flags = add_direct_open_flag(AT_FDCWD, path, flags);
   return finish_open(next_open(path, flags, mode), flags);
 }
@@ -37,6 +39,7 @@ MAYFLY_INTERPOSE(int, openat, int directory, const char* path, int flags, ...) {
   va_start(arguments, flags);
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
+  if (const auto result = try_open_on_read_mount(directory, path, flags)) return *result;
   flags = add_direct_open_flag(directory, path, flags);
   return finish_open(next_openat(directory, path, flags, mode), flags);
 }

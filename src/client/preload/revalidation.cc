@@ -7,6 +7,7 @@
 
 #include "client/library/file.h"
 #include "client/library/user_memory.h"
+#include "client/preload/read_mount_opens.h"
 
 namespace mayfly::preload {
 
@@ -25,6 +26,7 @@ bool revalidate_file(int descriptor) {
 bool revalidate_for_lock(int descriptor, int command, const void* argument) {
   const bool is_lock = command == F_GETLK || command == F_SETLK || command == F_SETLKW ||
                        command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW;
+  if (is_lock) prepare_record_lock(descriptor);
   return !is_lock || !is_regular_store_file(descriptor) ||
          !is_memory_readable(argument, sizeof(struct flock)) ||
          static_cast<const struct flock*>(argument)->l_whence != SEEK_END ||

@@ -6,6 +6,7 @@
 
 #include "client/library/path_resolver.h"
 #include "client/library/user_memory.h"
+#include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 
 namespace mayfly::preload {
@@ -24,8 +25,12 @@ struct FileArguments {
 /// Returns nothing if the kernel must serve the call.
 std::optional<ResolvedFile> resolve_file(const FileArguments& arguments, ResolvePurpose purpose) {
   if ((arguments.flags & ~(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH)) != 0) return {};
-  const std::optional<ResolvedFile> file = client::resolve_path(
-      arguments.directory, client::read_path_argument(arguments.path), purpose);
+  const std::string_view path = client::read_path_argument(arguments.path);
+  if (path.empty() && path.data() != nullptr && *path.data() == '\0' &&
+      (arguments.flags & AT_EMPTY_PATH) != 0) {
+    return resolve_descriptor(arguments.directory);
+  }
+  const std::optional<ResolvedFile> file = client::resolve_path(arguments.directory, path, purpose);
   const bool must_follow = file && file->attributes.type == FileType::kSymlink &&
                            (arguments.flags & AT_SYMLINK_NOFOLLOW) == 0;
   return must_follow ? std::nullopt : file;
@@ -60,16 +65,45 @@ int fail_with(int error) {
   return -1;
 }
 
-/// Fills `output`, or returns `forward()`.
-int query_status(const FileArguments& arguments, auto* output, auto forward) {
-  const std::optional<ResolvedFile> file = resolve_file(arguments, ResolvePurpose::kStatus);
+/// Gives a file of a read mount the device of its store.
+void correct_device(struct stat& status) {
+  if (client::is_read_mount_device(status.st_dev))
+    status.st_dev = client::find_mount_of_device(status.st_dev)->device;
+}
+
+void correct_device(struct statx& status) {
+  const dev_t device = makedev(status.stx_dev_major, status.stx_dev_minor);
+  if (!client::is_read_mount_device(device)) return;
+  const client::MountEntry& mount = *client::find_mount_of_device(device);
+  status.stx_dev_major = major(mount.device);
+  status.stx_dev_minor = minor(mount.device);
+  if ((status.stx_mask & STATX_MNT_ID) != 0) status.stx_mnt_id = mount.id;
+}
+
+/// Fills `output` from `file`, or returns `forward()`.
+int return_status(const std::optional<ResolvedFile>& file, auto* output, auto forward) {
   if (file && file->error != 0) return fail_with(file->error);
-  if (!file || !client::is_memory_writable(output, sizeof(*output))) return forward();
+  if (!file || !client::is_memory_writable(output, sizeof(*output))) {
+    const int result = forward();
+    if (result == 0) correct_device(*output);
+    return result;
+  }
   convert_status(*file, *output);
   return 0;
 }
 
-/// As above. glibc has either `stat` or `__xstat` as a default version, so `next` may be undefined.
+int query_status(const FileArguments& arguments, auto* output, auto forward) {
+  return return_status(resolve_file(arguments, ResolvePurpose::kStatus), output, forward);
+}
+
+int query_descriptor_status(int descriptor, struct stat* output, auto& next,
+                            auto... next_arguments) {
+  return return_status(resolve_descriptor(descriptor), output, [&] {
+    return next.is_defined() ? next(next_arguments...) : call_kernel(SYS_fstat, descriptor, output);
+  });
+}
+
+/// glibc has either `stat` or `__xstat` as a default version, so `next` may be undefined.
 int query_status(const FileArguments& arguments, struct stat* output, auto& next,
                  auto... next_arguments) {
   return query_status(arguments, output, [&] {
@@ -111,6 +145,16 @@ MAYFLY_INTERPOSE(int, __lxstat, int version, const char* path, struct stat* outp
 }
 MAYFLY_ALIAS(__lxstat64, __lxstat);
 
+MAYFLY_INTERPOSE(int, fstat, int descriptor, struct stat* output) {
+  return query_descriptor_status(descriptor, output, next_fstat, descriptor, output);
+}
+MAYFLY_ALIAS(fstat64, fstat);
+
+MAYFLY_INTERPOSE(int, __fxstat, int version, int descriptor, struct stat* output) {
+  return query_descriptor_status(descriptor, output, next___fxstat, version, descriptor, output);
+}
+MAYFLY_ALIAS(__fxstat64, __fxstat);
+
 MAYFLY_INTERPOSE(int, fstatat, int directory, const char* path, struct stat* output, int flags) {
   return query_status({directory, path, flags}, output, next_fstatat, directory, path, output,
                       flags);
@@ -128,7 +172,8 @@ MAYFLY_INTERPOSE(int, statx, int directory, const char* path, int flags, unsigne
                  struct statx* output) {
   const auto forward = [&] { return next_statx(directory, path, flags, mask, output); };
   // The mount has no birth times either.
-  if ((mask & ~(STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID)) != 0) return forward();
+  if ((mask & ~(STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID)) != 0)
+    return return_status({}, output, forward);
   return query_status({directory, path, flags}, output, forward);
 }
 

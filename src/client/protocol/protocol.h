@@ -67,6 +67,11 @@ struct Hello {
 /// The indexes of the descriptors that accompany `Hello`. Only the session region is writable.
 enum RegionIndex : uint8_t { kSessionRegion, kMirrorRegion, kBlockRegion, kRegionCount };
 
+/// The indexes of the further descriptors of a daemon that has a read mount.
+inline constexpr size_t kReadRootIndex = kRegionCount;
+inline constexpr size_t kIdDirectoryIndex = kRegionCount + 1;
+inline constexpr size_t kMaxHelloDescriptorCount = kRegionCount + 2;
+
 /// The argument of `sendmsg` and `recvmsg` for `Hello`.
 struct HelloMessage {
   HelloMessage() = default;
@@ -75,7 +80,8 @@ struct HelloMessage {
 
   Hello hello;
   iovec segment = {&hello, sizeof(hello)};
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(kRegionCount * sizeof(int))> control = {};
+  alignas(cmsghdr)
+      std::array<std::byte, CMSG_SPACE(kMaxHelloDescriptorCount * sizeof(int))> control = {};
   msghdr header = {.msg_iov = &segment,
                    .msg_iovlen = 1,
                    .msg_control = control.data(),
@@ -84,7 +90,8 @@ struct HelloMessage {
 
 // NOLINTNEXTLINE(performance-enum-size): it fills the word of `Request::flags`.
 enum class Operation : uint32_t {
-  /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer.
+  /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer. For a
+  /// descriptor of the read mount, `handle` is 0.
   kRead,
   /// Writes `length` bytes of the buffer. `handle` may be 0, and `flags` is the handle's epoch: see
   /// `ClientWrite`. `Reply::length` is the handle, or the epoch after `kRepeatWithEpoch`.

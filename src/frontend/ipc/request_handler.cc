@@ -1,5 +1,6 @@
 #include "frontend/ipc/request_handler.h"
 
+#include "frontend/fuse/read_mount/read_mount.h"
 #include "frontend/ipc/mutation_requests.h"
 #include "frontend/ipc/path_requests.h"
 #include "fs/cache/file_cache.h"
@@ -9,15 +10,24 @@ namespace {
 
 Task<Reply> refuse_request() { co_return Reply{kUseMount}; }
 
-Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer) {
+std::optional<FileHandle> find_read_handle(const Context& context, const Request& request) {
+  if (request.handle == 0) {
+    return context.read_mount ? context.read_mount->find_handle(request.file) : std::nullopt;
+  }
   const FileHandle handle{request.handle};
+  return context.kernel_files.has_handle(request.file, handle) ? std::optional(handle)
+                                                               : std::nullopt;
+}
+
+Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer) {
+  const std::optional<FileHandle> handle = find_read_handle(context, request);
   if (request.length > std::min<uint64_t>(buffer.size(), kMaxIoSize) ||
-      request.offset > kMaxFileSize || !context.kernel_files.has_handle(request.file, handle) ||
+      request.offset > kMaxFileSize || !handle ||
       context.kernel_files.may_be_mapped(request.file)) {
     co_return Reply{kUseMount};
   }
   Result<ReadResult> data =
-      co_await context.file_system.read_file(handle, request.offset, request.length);
+      co_await context.file_system.read_file(*handle, request.offset, request.length);
   if (!data) co_return Reply{data.get_error().to_errno()};
   co_await RunUnlocked(
       [&] {
@@ -25,8 +35,10 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
       },
       data->length >= kMinBulkBytes);
   data->credit = {};
-  co_await context.kernel_files.revalidate_after_read(
-      handle, data->length > 0 ? request.offset + data->length : 0);
+  if (request.handle != 0) {
+    co_await context.kernel_files.revalidate_after_read(
+        *handle, data->length > 0 ? request.offset + data->length : 0);
+  }
   context.cache.export_file(request.file);
   co_return Reply{.length = data->length};
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "frontend/fuse/read_mount/read_mount.h"
 #include "frontend/ipc/session.h"
 #include "fs/cache/file_cache.h"
 
@@ -23,12 +24,13 @@ Result<FileDescriptor> listen_on(std::string_view name) {
 }
 
 /// A failure ends the connection, for the client and for its session.
-void send_hello(int socket, TimePoint time, const std::array<int, kRegionCount>& regions) {
+void send_hello(int socket, TimePoint time, std::span<const int> descriptors) {
   HelloMessage message;
   message.hello.time = time;
   cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
-  *control = {CMSG_LEN(sizeof(regions)), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(control), regions.data(), sizeof(regions));
+  *control = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(control), descriptors.data(), descriptors.size_bytes());
+  message.header.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
   if (::sendmsg(socket, &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
     ::shutdown(socket, SHUT_RDWR);
   }
@@ -89,8 +91,12 @@ Status Server::start_session(IoThread& thread, FileDescriptor socket) {
       std::make_shared<Session>(executor_, context_, mirror_, std::move(reservation),
                                 std::move(memory.mapping), std::move(polled));
   session->start_serving();
-  send_hello(descriptor, executor_.get_time(),
-             {memory.descriptor.get(), mirror_memory_.descriptor.get(), context_.block_region});
+  std::vector<int> descriptors = {memory.descriptor.get(), mirror_memory_.descriptor.get(),
+                                  context_.block_region};
+  if (const ReadMount* read_mount = context_.read_mount) {
+    descriptors.insert(descriptors.end(), {read_mount->get_root(), read_mount->get_id_directory()});
+  }
+  send_hello(descriptor, executor_.get_time(), descriptors);
   return {};
 }
 
