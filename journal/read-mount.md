@@ -22,7 +22,7 @@ A detached mount has no path for `umount -f`, which led to the [watchdog's new w
 
 No request tells whether an inode has a descriptor. So each LOOKUP gets a fresh node id and an ordinary read-only handle, which lasts until FORGET.
 Every promise about open files then holds without new protocol. Dropping the name makes FORGET follow the last descriptor or mapping. A node loses
-its name when its file is recalled, changes or is locked, after 60 s, and beyond 16,384 nodes or a sixteenth of the RAM tier.
+its name when its file is recalled, changes or is locked, after 60 s, and beyond 16,384 nodes or a thirty-second of the RAM tier.
 
 A recall first drops the name and, if the kernel then has no inode, waits for the FORGET. Otherwise each unlink of a file that was read would
 make an orphan. That wait ends after 20 ms, and a LOOKUP fails after 50 ms, since it holds the directory lock that the drop needs. Both timeouts only
@@ -38,7 +38,7 @@ Without OPEN there is no `FOPEN_DIRECT_IO`, so the kernel's own `read` uses the 
 | A second `PageCache` | Most of it serves local writes, and it invalidates the last page before it waits for that page's readers |
 | **`NodePages`** | The size rises only after `POSIX_FADV_DONTNEED` has dropped the last page, which proves that no `read` holds it. No READ ends before the size |
 
-The proof fails for a mapped page; after 5 s that page is invalidated. The size is raised by a notification, because a GETATTR would invalidate the new last page unseen.
+A race of followers and an appender passed without that wait too, so a test holds the page in a pipe instead. The proof fails for a mapped page; after 5 s that page is invalidated. The size is raised by a notification, because a GETATTR would invalidate the new last page unseen.
 Zeros beside a shrinking truncate remain possible, as on a local disk.
 
 ## Mappings use the main mount

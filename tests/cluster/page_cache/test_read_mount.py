@@ -7,6 +7,7 @@ import fcntl
 import mmap
 import os
 import random
+import sys
 import time
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from support.system import pause_process, wait_until
 
 FILE_SERIAL_BITS = 44
 MAX_VERSION = 200
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x1000, 0x4000
 MAPPING_FLAGS = os.O_RDONLY | os.O_ASYNC | os.O_APPEND | os.O_DSYNC | os.O_NOFOLLOW
 
 
@@ -54,8 +56,7 @@ class ReadMount:
 
     def wait_for_path(self, name):
         """A writer's registration outlasts its close."""
-        wait_until(lambda: self.find_path(name))
-        return self.find_path(name)
+        return wait_until(lambda: self.find_path(name))
 
     def open_file(self, name):
         return open_descriptor(self.wait_for_path(name), os.O_RDONLY)
@@ -176,6 +177,29 @@ def test_followers_read_no_padding(read_mount, paths, rank):
                     assert os.pread(reader, KIB, 7 * round_count - 4) == b"record\n"
 
 
+def get_kernel_size(descriptor):
+    """Returns `stx_size` without a request."""
+    status = ctypes.create_string_buffer(256)
+    assert ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0,
+                                   status) == 0
+    return int.from_bytes(status[40:48], sys.byteorder)
+
+
+def test_size_rises_only_once_the_last_page_has_no_reference(read_mount, paths):
+    """A pipe holds the page, like a `read` that is descheduled before it loads the size."""
+    pipe_reader, pipe_writer = os.pipe()
+    with read_mount.open_file(paths[0].name) as descriptor, Client(paths[1].parent) as writer:
+        with open(pipe_reader), open(pipe_writer, "w"):
+            assert os.splice(descriptor, pipe_writer, 3) == 3
+            writer.start_call(write_file, paths[1].name, b"new", "ab")
+            wait_until(lambda: paths[2].stat().st_size == 6)
+            time.sleep(0.3)  # The writer's close reaches the read mount.
+            assert get_kernel_size(descriptor) == 3
+        writer.finish_call()
+        assert get_kernel_size(descriptor) == 6
+        assert os.pread(descriptor, 10, 0) == b"oldnew"
+
+
 def test_reads_end_beside_truncates(read_mount, paths):
     def rewrite_file():
         os.pwrite(writer, b"x" * 8700, 0)
@@ -251,6 +275,43 @@ def test_descriptor_outlasts_a_pause_and_is_fenced(start_store):
             assert os.pread(unlinked, 10, 0) == b"old"
             with expect_errno(errno.EIO):
                 holder.call(os.pread, fenced, 10, 0)
+
+
+def test_cached_names_leave_memory_for_further_files(start_store):
+    """The handles of all files would exceed the spare memory, and a LOOKUP would then fail."""
+    store = start_store(2, "--memory", "64M")
+    names = [str(index) for index in range(2000)]
+    for name in names:
+        (store.mounts[1] / name).write_bytes(b"old")
+    read_mount = ReadMount(store, 0)
+    with read_mount.open_file(names[0]) as descriptor:
+        for name in names:
+            assert read_mount.wait_for_path(name).read_bytes() == b"old"
+        assert os.read(descriptor, 10) == b"old"
+
+
+def map_first_page(path):
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        address = map_beyond_end(descriptor, mmap.PAGESIZE, mmap.PROT_READ)
+    assert ctypes.string_at(address, 3) == b"old"
+    return address
+
+
+def is_page_resident(address):
+    residency = ctypes.c_ubyte()
+    ctypes.CDLL(None).mincore(ctypes.c_void_p(address), ctypes.c_size_t(1), ctypes.byref(residency))
+    return bool(residency.value & 1)
+
+
+def test_node_without_a_lease_drops_the_pages(start_store):
+    store = start_store(3)
+    (store.mounts[1] / "file").write_bytes(b"old")
+    pids = [store.get_node(rank)["pid"] for rank in (1, 2)]
+    with Client(store.mounts[0]) as reader:
+        address = reader.call(map_first_page, ReadMount(store, 0).wait_for_path("file"))
+        assert reader.call(is_page_resident, address)
+        with pause_process(pids[0]), pause_process(pids[1]):
+            wait_until(lambda: not reader.call(is_page_resident, address), 20)
 
 
 def test_dead_daemon_fails_the_descriptor(start_store):

@@ -29,8 +29,9 @@ constexpr uint64_t kNodeBytes = 3 * kKiB;
 
 Task<Result<NodePointer>> ReadNodes::create_node(FileId file, uint64_t version) {
   if (!file_cache_.export_file(file)) co_return Error{ENOENT};
+  // At least as much spare memory as the nodes use stays free, for listings.
   if (named_nodes_.size() >= kMaxNamedNodeCount ||
-      !client_memory_.has_spare_space(2 * kRetirementBatchSize * kNodeBytes)) {
+      !client_memory_.has_spare_space(named_nodes_.size() * kNodeBytes)) {
     retire_oldest_nodes(kRetirementBatchSize, TimePoint::max());
   }
   if (!client_memory_.has_spare_space(kNodeBytes)) co_return Error{ENOENT};
