@@ -69,3 +69,8 @@ Object data already gave its buffers back after 100 ms, but the pool of a small 
 | Right after 200 uploads have stalled | 6.6 s | 0.7 s | A pause of 5 ms ends a buffer for which others wait |
 | Beside 30 uploads that send a byte every 20 ms | 14.6 s | 0.06 s | Such a buffer is at most 8 times the client's last |
 | Right after 100 downloads have stalled | 6.5 s | 0.5 s | The first pause of a download counts after 5 ms too |
+
+## A writable file's charge was too low
+
+With 4,148 writable files on a node of 64 MiB, the anonymous resident memory grew by 23.8 MB against a charge of 15.7 MB, and by 25.1 MB once writers kept
+more state. The excess then took the store's remaining space, and another node's write got `ENOSPC`. The charge is now 4,224 bytes instead of 3,328: that node admits 3,363 files, with 18.9 MB.

@@ -10,7 +10,7 @@ namespace {
 // Upper bounds of the resident memory that journal/client-memory.md reports.
 constexpr uint64_t kHandleBytes = 512;
 constexpr uint64_t kFileBytes = 1280;
-constexpr uint64_t kWritableFileBytes = 3328;
+constexpr uint64_t kWritableFileBytes = 4224;
 
 uint64_t estimate_file_bytes(bool is_writable, uint64_t handle_count) {
   return (is_writable ? kWritableFileBytes : kFileBytes) + handle_count * kHandleBytes;

@@ -189,3 +189,11 @@ def test_flock_of_a_duplicated_descriptor_ends_beside_another_reader(live_store,
         client.call(open_on_read_mount)
         client.call(os.close, lock_duplicated_descriptor(client))
     assert not is_locked(live_store.mounts[2] / "tree/file", fcntl.flock)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the read mount names files by id")
+def test_descriptor_link_names_the_path(client):
+    with require_success():
+        client.call(os.close, client.call(open_on_read_mount))
+        descriptor = client.call(os.open, "tree/file", os.O_RDONLY)
+    assert not client.call(is_on_read_mount, descriptor)
