@@ -249,8 +249,10 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
-    const CreateEntry request{
-        {directory, std::move(name)}, FileType::kRegular, mode, "", get_file_origin(mode, options)};
+    const CreateEntry request{.name = {directory, std::move(name)},
+                              .mode = mode,
+                              .origin = get_file_origin(mode, options),
+                              .is_write_only = options.required_access == W_OK};
     while (true) {
       Result<FileRef> created =
           co_await run_in_directory(directory, kChange, create_entry, std::cref(request));

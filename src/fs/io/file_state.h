@@ -47,6 +47,7 @@ struct FileActivity {
   uint32_t kill_report_count = 0;  ///< See `mark_killed_writer`.
   bool is_writer = false;          ///< The node is registered and has not been drained since.
   bool is_polled = false;          ///< It has registered with `AddWriter::needs_polling`.
+  bool is_registered_write_only = false;  ///< See `AddWriter::is_write_only`.
   bool is_changing_registration = false;
   bool is_unregistered =
       false;  ///< The primary has confirmed the removal, and no request has followed.

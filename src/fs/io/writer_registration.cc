@@ -27,9 +27,12 @@ std::optional<AddWriter> plan_registration(const Client& client, FileState& file
                                      (local_range && range.end > local_range->begin);
   request.needs_polling =
       range.begin < range.end && (request.chunk_count > 1 || may_be_in_local_range);
+  request.is_write_only = activity.writable_openers.empty();
+  const bool adds_read_access = activity.is_registered_write_only && !request.is_write_only &&
+                                !is_bug_planted("read_access_not_registered");
   const bool may_write =
-      activity.is_writer && !activity.is_placement_unknown && !request.local_range &&
-      request.chunk_count <= file.inode.chunk_limit &&
+      !adds_read_access && activity.is_writer && !activity.is_placement_unknown &&
+      !request.local_range && request.chunk_count <= file.inode.chunk_limit &&
       (activity.is_polled || !request.needs_polling) &&
       (!activity.syncs.needs_announcement() || (defers_announcement && !request.needs_polling));
   return may_write ? std::nullopt : std::optional(request);
@@ -66,19 +69,22 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
                       co_await client.shards.call(file.get_shard(), *request, scope));
   CO_RETURN_IF_ERROR(install_registration(pending, file, std::move(grant), request->sync));
   file.activity->is_polled |= request->needs_polling;
+  file.activity->is_registered_write_only = request->is_write_only;
   co_return {};
 }
 
 Task<Result<bool>> send_truncating_writer(Client& client, FileState& file, RequestScope scope) {
   file.activity->is_unregistered = false;
   const AddTruncatingWriter request{file.get_id(), file.activity->syncs.make_report(),
-                                    client.cache.release_file(&file, file.get_shard())};
+                                    client.cache.release_file(&file, file.get_shard()),
+                                    file.activity->writable_openers.empty()};
   PendingGrant pending(client.cache, file.get_shard(), scope.lease);
   pending.set_serial(client.shards.get_next_serial());
   CO_ASSIGN_OR_RETURN(AddTruncatingWriter::Reply reply,
                       co_await client.shards.call(file.get_shard(), request, scope));
   // The caller registers again if the grant is void, but must not truncate again.
   std::ignore = install_registration(pending, file, std::move(reply.grant), request.sync);
+  file.activity->is_registered_write_only = request.is_write_only;
   co_return reply.has_truncated;
 }
 

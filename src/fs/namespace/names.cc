@@ -100,6 +100,7 @@ Task<Status> send_create(Client& client, CreateEntry request, RequestScope scope
     FileCache::install_inode(pending, *file, std::move(grant));
     if (is_regular) {
       record_creation(pending, *file);
+      file->activity->is_registered_write_only = request.is_write_only;
       file->activity->creation_directory = request.name.directory;
       file->activity->is_polled |= request.local_range && file->activity->is_writer;
     }

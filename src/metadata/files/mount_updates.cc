@@ -6,6 +6,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "metadata/files/users.h"
+#include "metadata/writers/writer_syncs.h"
 
 namespace mayfly {
 namespace {
@@ -26,7 +27,7 @@ bool is_dropping_pages(const MetadataShard& shard, NodeId node) {
 std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, const Inode& inode,
                                      MountAction action) {
   const NodeContext& context = shard.get_context();
-  Users nodes = inode.writers;
+  Users nodes = list_reading_writers(inode);
   if (action != MountAction::kWriteBack) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
     // A store of two nodes does not list its readers.
@@ -163,6 +164,10 @@ Task<Status> serve_request(MetadataOperation operation, const UpdateMounts& requ
   if (!has_other_node(select_nodes(shard, request.file, inode, request.action),
                       operation.get_sender().node)) {
     co_return {};
+  }
+  if (request.action == MountAction::kFindReaders &&
+      has_other_node(list_reading_writers(inode), operation.get_sender().node)) {
+    co_return Error{EBUSY};
   }
   const bool has_changes = request.action == MountAction::kApplyChanges;
   if (has_changes) {

@@ -136,7 +136,7 @@ Task<Result<CreateEntry::Reply>> serve_request(MetadataOperation operation,
               .ctime_ns = now_ns,
               .symlink_target = request.symlink_target};
   if (request.type == FileType::kRegular) {
-    add_creator(operation, inode, request.local_range);
+    add_creator(operation, inode, request);
     inode.origin = request.origin;
   }
   if (request.type == FileType::kDirectory) {

@@ -108,6 +108,7 @@ struct CreateEntry {
   std::string symlink_target;
   FileOrigin origin = FileOrigin::kTruncated;
   std::optional<LocalRange> local_range;  ///< As in `AddWriter`, together with `needs_polling`.
+  bool is_write_only = false;             ///< As in `AddWriter`.
 
   Space estimate_space() const {
     return estimate_metadata_space(name.name.size() + 2 * symlink_target.size());
@@ -223,6 +224,8 @@ struct AddWriter {
   /// inode of. From now until its registration ends, other nodes' appends have it polled.
   bool needs_polling = false;
   SyncReport sync;
+  /// No writable handle of the sender can read or map the file, so its mount needs no updates.
+  bool is_write_only = false;
 };
 
 /// The effect of a node's writes on an inode.

@@ -111,6 +111,7 @@ struct WriterSync {
   OpenState open_state = OpenState::kUnknown;
   bool needs_polling = false;    ///< See `AddWriter`.
   bool may_delay_mtime = false;  ///< It has requested polling since the mtime was last set.
+  bool is_write_only = false;    ///< All its requests since it became a writer have said so.
 };
 
 struct Inode {

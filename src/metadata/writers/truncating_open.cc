@@ -11,7 +11,8 @@ Task<Result<AddTruncatingWriter::Reply>> serve_request(MetadataOperation operati
   using Reply = AddTruncatingWriter::Reply;
   MetadataShard& shard = operation.shard;
   const FileId file = request.file;
-  const AddWriter registration{.file = file, .sync = request.sync};
+  const AddWriter registration{
+      .file = file, .sync = request.sync, .is_write_only = request.is_write_only};
   const FileLatch latch = co_await shard.latch_file(file);
   CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   CO_RETURN_IF_ERROR(check_regular_file(inode.type));

@@ -17,6 +17,7 @@ struct AddTruncatingWriter {
   FileId file;
   SyncReport sync;
   FileId released;  ///< See `RemoveEntry`.
+  bool is_write_only = false;
 };
 
 Task<Result<AddTruncatingWriter::Reply>> serve_request(MetadataOperation operation,

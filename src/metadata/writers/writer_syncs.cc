@@ -136,6 +136,21 @@ bool require_polling(Inode& inode, LeasedNode writer) {
   return true;
 }
 
+bool set_write_only(Inode& inode, LeasedNode writer, bool is_write_only) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  if (std::exchange(sync.is_write_only, is_write_only) == is_write_only) return false;
+  put_writer_sync(inode, sync);
+  return true;
+}
+
+std::vector<LeasedNode> list_reading_writers(const Inode& inode) {
+  std::set<LeasedNode> writers(inode.writers.begin(), inode.writers.end());
+  for (const WriterSync& sync : inode.writer_syncs) {
+    if (sync.is_write_only) writers.erase(sync.writer);
+  }
+  return {writers.begin(), writers.end()};
+}
+
 bool may_have_later_mtime(const Inode& inode, LeasedNode writer) {
   const WriterSync sync = get_writer_sync(inode, writer);
   return sync.may_delay_mtime && has_announced_writes(sync);

@@ -25,6 +25,12 @@ bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial);
 /// Sets `WriterSync::needs_polling` and `may_delay_mtime`, and returns whether `inode` has changed.
 bool require_polling(Inode& inode, LeasedNode writer);
 
+/// Sets `WriterSync::is_write_only`, and returns whether that has changed `inode`.
+bool set_write_only(Inode& inode, LeasedNode writer, bool is_write_only);
+
+/// Returns the writers that may have a writable handle that can read or map the file.
+std::vector<LeasedNode> list_reading_writers(const Inode& inode);
+
 /// Returns whether `writer` may have unsynced writes that are later than the inode's mtime.
 bool may_have_later_mtime(const Inode& inode, LeasedNode writer);
 

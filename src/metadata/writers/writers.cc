@@ -164,14 +164,14 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
   return true;
 }
 
-void add_creator(MetadataOperation operation, Inode& inode,
-                 const std::optional<LocalRange>& local_range) {
+void add_creator(MetadataOperation operation, Inode& inode, const CreateEntry& request) {
   inode.writers.push_back(operation.get_sender());
-  inode.writer_syncs.push_back(
-      {.writer = operation.get_sender(), .announced_serial = kCreationSerial});
+  inode.writer_syncs.push_back({.writer = operation.get_sender(),
+                                .announced_serial = kCreationSerial,
+                                .is_write_only = request.is_write_only});
   inode.sync_count = 0;
-  if (!local_range) return;
-  update_placement(inode, local_range, operation.shard.get_context().layout.chunk_size);
+  if (!request.local_range) return;
+  update_placement(inode, request.local_range, operation.shard.get_context().layout.chunk_size);
   if (!is_bug_planted("creator_not_polled")) require_polling(inode, operation.get_sender());
 }
 
@@ -188,9 +188,11 @@ bool apply_registration(MetadataOperation operation, Inode& inode, const AddWrit
                        operation.shard.get_context().layout.chunk_size);
   const bool has_new_report = apply_sync_report(inode, sender, request.sync);
   const bool starts_polling = request.needs_polling && require_polling(inode, sender);
+  const bool has_new_access =
+      (is_new || !request.is_write_only) && set_write_only(inode, sender, request.is_write_only);
   const bool was_synced = std::exchange(inode.is_synced, false);
   return raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new ||
-         has_new_report || starts_polling || was_synced;
+         has_new_report || starts_polling || has_new_access || was_synced;
 }
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request) {

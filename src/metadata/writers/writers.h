@@ -17,9 +17,8 @@ Task<Result<InodeGrant>> add_latched_writer(MetadataOperation operation, const A
 /// Applies `request` to `inode`, and returns whether that has changed it.
 bool apply_registration(MetadataOperation operation, Inode& inode, const AddWriter& request);
 
-/// Makes the sender the writer of the new `inode`. See `CreateEntry::local_range`.
-void add_creator(MetadataOperation operation, Inode& inode,
-                 const std::optional<LocalRange>& local_range);
+/// Makes the sender the writer of the new `inode`.
+void add_creator(MetadataOperation operation, Inode& inode, const CreateEntry& request);
 
 bool is_evicted(const MetadataShard& shard, LeasedNode writer);
 bool has_evicted_writer(const MetadataShard& shard, const Inode& inode);
