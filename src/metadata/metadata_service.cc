@@ -65,9 +65,17 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   context.endpoint.handle_calls<ListShards>([&server](CallContext&, ListShards listing) {
     return serve_shard_listing(server, std::move(listing));
   });
+  context.endpoint.handle_calls<ReleaseReaderGrants>(
+      [this](CallContext& call, ReleaseReaderGrants request) -> Task<Result<std::vector<FileId>>> {
+        co_return release_reader_grants(call.sender, request);
+      });
+  const View& view = context.get_view();
+  for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+    first_domain_ids_.push_back(
+        view.get_domains().get_domain_id(view.get_assignment(shard).primary.node));
+  }
   replicas.start(std::bind_front(&MetadataService::begin_term, this));
-  context.membership.add_observer(
-      [this](const ViewChange&, std::span<const ShardId> changed) { remove_ended_terms(changed); });
+  context.membership.add_observer(std::bind_front(&MetadataService::apply_view_change, this));
 }
 
 std::shared_ptr<MetadataShard> MetadataService::create_shard(
@@ -88,17 +96,32 @@ void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {
   const std::shared_ptr<MetadataShard> shard = create_shard(primary);
   shards_[primary->get_id()] = shard;
   primary->set_verifier(verify_record_changes);
-  Mutation discarded;
-  context_.executor.spawn(shard->get_holders().recover_holders({shard->allocate_id(discarded)}));
+  context_.executor.spawn(
+      shard->get_reader_grants().begin_term(first_domain_ids_[primary->get_id().value]));
   if (!is_bug_planted("intents_not_resumed")) resume_intents(*shard);
   if (!is_bug_planted("imports_not_resumed")) shard->get_imports().start_background_imports();
 }
 
-void MetadataService::remove_ended_terms(std::span<const ShardId> changed) {
+void MetadataService::apply_view_change(const ViewChange& change,
+                                        std::span<const ShardId> changed) {
   for (const ShardId id : changed) {
     const auto shard = shards_.find(id);
     if (shard != shards_.end() && shard->second->get_primary().is_deposed()) shards_.erase(shard);
   }
+  for (const auto& [id, shard] : shards_) shard->get_reader_grants().apply_view_change(change);
+}
+
+std::vector<FileId> MetadataService::release_reader_grants(NodeId sender,
+                                                           const ReleaseReaderGrants& request) {
+  std::vector<FileId> listed_files;
+  for (const FileId file : request.files) {
+    const auto shard = shards_.find(get_inode_shard(file));
+    if (shard != shards_.end() && shard->second->get_reader_grants().release_grant(
+                                      file, {sender, request.lease, request.serial})) {
+      listed_files.push_back(file);
+    }
+  }
+  return listed_files;
 }
 
 }  // namespace mayfly

@@ -19,7 +19,8 @@ class MetadataService {
   std::shared_ptr<MetadataShard> create_shard(std::shared_ptr<PrimaryShard> primary);
   std::shared_ptr<MetadataShard> get_shard(const ShardOperation& attempt);
   void begin_term(const std::shared_ptr<PrimaryShard>& primary);
-  void remove_ended_terms(std::span<const ShardId> changed);
+  void apply_view_change(const ViewChange& change, std::span<const ShardId> changed);
+  std::vector<FileId> release_reader_grants(NodeId sender, const ReleaseReaderGrants& request);
 
   const NodeContext& context_;
   ShardClient& client_;
@@ -27,7 +28,8 @@ class MetadataService {
   PossibleSurvivors survivors_{context_};
   size_t holder_total_ = 0;
   Importer importer_{context_};
-  absl::flat_hash_map<ShardId, std::shared_ptr<MetadataShard>> shards_;
+  std::vector<uint32_t> first_domain_ids_;  ///< Of each shard's primary in epoch 1.
+  absl::btree_map<ShardId, std::shared_ptr<MetadataShard>> shards_;
 };
 
 }  // namespace mayfly

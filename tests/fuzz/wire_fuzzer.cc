@@ -37,8 +37,8 @@ using MessageTypes = boost::mp11::mp_list<
     EndDeferral, ReportHolds, RestoreHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink,
     CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted, SetParent,
     ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink,
-    PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, SetAppendTail, RecallAppendTurn,
-    OfferRepair, UpdateMounts, UpdateMount>;
+    PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, ReleaseReaderGrants, SetAppendTail,
+    RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

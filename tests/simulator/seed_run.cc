@@ -243,7 +243,7 @@ class SeedRun {
     return {};
   }
 
-  /// Returns the nodes that a primary lists as a user or a writer of a file.
+  /// Returns the nodes that a primary lists as a user or a writer of a file, or in a gap.
   std::set<NodeId> list_nodes_with_open_files() const {
     const View& view = cluster_.get_latest_view();
     std::set<NodeId> nodes;
@@ -258,6 +258,7 @@ class SeedRun {
       scan_prefix(store, "U", {}, [&](auto, std::string_view value) {
         return add_nodes(Decoder(value).read_value<Users>());
       });
+      add_nodes(ReaderGrants::load_gap_users(store));
       scan_prefix(store, "I", {}, [&](auto, std::string_view value) {
         return add_nodes(Decoder(value).read_value<Inode>().writers);
       });

@@ -23,6 +23,19 @@ bool has_current_inode(const Client& client, const FileState& file) {
           is_bug_planted("directory_times_never_expire"));
 }
 
+Task<Status> send_get_inode(Client& client, FileState& file, SizeSource size_source,
+                            RequestScope scope) {
+  ReaderGrantTable& reader_grants = client.users.get_grants();
+  const uint64_t release_count = reader_grants.get_release_count();
+  const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+  const GetInode request{file.get_id(), size_source, client.users.has_readers(file.get_id())};
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      co_await client.shards.call(file.get_shard(), request, scope));
+  if (grant.is_reader_grant) reader_grants.install_grant(pending, release_count, file);
+  FileCache::install_inode(pending, file, std::move(grant));
+  co_return {};
+}
+
 Task<Result<Attributes>> get_attributes_from(Client& client, FileState& file,
                                              SizeSource size_source, RequestScope scope) {
   if (!has_current_inode(client, file)) {
@@ -66,16 +79,20 @@ Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source
     if (size_source != SizeSource::kWriters && has_current_inode(client, file)) {
       co_return {};
     }
-    const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
-    CO_ASSIGN_OR_RETURN(
-        InodeGrant grant,
-        co_await client.shards.call(file.get_shard(), GetInode{file.get_id(), size_source}, scope));
-    FileCache::install_inode(pending, file, std::move(grant));
-    co_return {};
+    co_return co_await send_get_inode(client, file, size_source, scope);
   };
   co_return co_await client.coalescer.share_request(
       RequestCoalescer::make_key<GetInode>(file.get_id(), encode(size_source).bytes),
       scope.deadline, send_request);
+}
+
+Task<Status> fetch_reader_grant(Client& client, FileState& file, RequestScope scope) {
+  const auto send_request = [&]() -> Task<Status> {
+    if (client.users.get_grants().has_grant(file)) co_return {};
+    co_return co_await send_get_inode(client, file, SizeSource::kInode, scope);
+  };
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<GetInode>(file.get_id()), scope.deadline, send_request);
 }
 
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,

@@ -3,6 +3,7 @@
 #include "fs/api/locality_options.h"
 #include "fs/cache/arrived_chunks.h"
 #include "fs/cache/file_cache.h"
+#include "fs/cache/first_read_estimate.h"
 #include "fs/cache/listing_cache.h"
 #include "fs/cache/user_registry.h"
 #include "fs/imports/import_prefetcher.h"
@@ -46,6 +47,7 @@ struct Client {
   SurvivorLocks survivor_locks{node, shards, cache};
   LockWait::Table lock_waits;
   UserRegistry users{*this};
+  FirstReadEstimate first_reads;
   /// The files that may have unconfirmed or revoked locks. See fs/locks/lock_fence.h.
   absl::btree_map<FileId, const FileState*> files_with_stale_locks;
   LeaseId last_lease = node.membership.get_lease_id();  ///< As of the previous view.
@@ -109,6 +111,9 @@ Task<> discard_status(Task<Status> task);
 /// Asks the primary for the inode of `file`, and for a hold.
 Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source,
                          RequestScope scope);
+
+/// As `fetch_inode`, but also if `file` is delegated. `file` must have a reader in `UserRegistry`.
+Task<Status> fetch_reader_grant(Client& client, FileState& file, RequestScope scope);
 
 /// Returns current attributes: without a message if `file` is delegated. See `is_following`.
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,

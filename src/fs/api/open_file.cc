@@ -158,7 +158,7 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
     CO_RETURN_IF_ERROR(check_damage(*file_));
     if (is_registered_reader_) {
-      CO_RETURN_IF_ERROR(co_await client_.users.register_user(*file_, scope.deadline));
+      CO_RETURN_IF_ERROR(co_await client_.users.register_user(*file_, scope));
     }
     const auto get_attributes =
         options.ignores_size ? get_opening_attributes : get_current_attributes;

@@ -51,14 +51,19 @@ Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, 
   co_return blocks;
 }
 
-void BlockCache::insert_small_file(const Attributes& file, const BlockList& contents) {
-  if (is_table_suspended_ || file.size > kBlockSize || !are_blocks_within(contents, 0, file.size) ||
-      !verify_blocks(contents))
+void BlockCache::insert_first_blocks(const Attributes& file, uint64_t end,
+                                     const BlockList& contents) {
+  end = std::min(end, file.size);
+  if (is_table_suspended_ || !are_blocks_within(contents, 0, end) || !verify_blocks(contents))
     return;
-  ++inserted_block_count_;
-  table_.insert_block(
-      {file.id, file.version, 0}, get_priority(true),
-      [&](std::span<std::byte> bytes) { copy_blocks(contents, 0, bytes.first(file.size)); });
+  for (uint64_t offset = 0; offset < end; offset += kBlockSize) {
+    ++inserted_block_count_;
+    table_.insert_block({file.id, file.version, offset / kBlockSize}, get_priority(true),
+                        [&](std::span<std::byte> bytes) {
+                          copy_blocks(slice_blocks(contents, offset, offset + kBlockSize), offset,
+                                      bytes.first(std::min(kBlockSize, end - offset)));
+                        });
+  }
 }
 
 bool BlockCache::prefetch_ranges(Client& client, const FileState& file,

@@ -35,8 +35,9 @@ class BlockCache {
   Task<uint64_t> suspend_table();
   void resume_table() { is_table_suspended_ = false; }
 
-  /// Caches a file of at most one block, unless the table is suspended or `contents` are corrupt.
-  void insert_small_file(const Attributes& file, const BlockList& contents);
+  /// Caches `contents`, the data of `file` before the offset `end`, unless the table is suspended
+  /// or they are corrupt.
+  void insert_first_blocks(const Attributes& file, uint64_t end, const BlockList& contents);
 
   bool can_prefetch() const {
     return table_.get_capacity() > 0 && !is_table_suspended_ && readahead_pool_.get_capacity() > 0;

@@ -236,6 +236,7 @@ void FileCache::drop_name(FileState& file) {
 void FileCache::end_hold(FileState& file) {
   file.hold = Hold::kNone;
   ++file.hold_serial;
+  if (file.reader_grant == ReaderGrantState::kValid) file.reader_grant = ReaderGrantState::kEnded;
   file.entry_shards = {};
   if (file.activity) file.activity->suspend_writing();
 }
@@ -345,11 +346,14 @@ Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportH
   CO_RETURN_IF_ERROR(co_await context_.catch_up(primary, request.epoch, request.shard));
   CO_RETURN_IF_ERROR(check_membership());
   co_await entry_leases_.wait_for_leases(request.shard, std::nullopt);
-  std::vector<FileId> files;
+  ReportHolds::Reply reply;
   for (const FileState& file : files_in_use_) {
-    if (file.get_shard() == request.shard) files.push_back(file.get_id());
+    if (file.get_shard() != request.shard) continue;
+    reply.files.push_back(file.get_id());
+    if (file.read_only_handle_count > 0 && file.reader_grant != ReaderGrantState::kNone)
+      reply.reader_files.push_back(file.get_id());
   }
-  co_return files;
+  co_return reply;
 }
 
 }  // namespace mayfly

@@ -83,7 +83,7 @@ Task<Status> fetch_ranges(Client& client, FetchedFile& fetched, std::span<const 
 
 Task<Result<FetchedFile>> fetch_file(Client& client, FetchItem item, RequestScope scope) {
   FetchedFile fetched;
-  LookUpContents contents{select_lookup_ranges(item.ranges)};
+  LookUpContents contents{select_lookup_ranges(item.ranges), item.is_for_reader};
   if (item.file == FileId{}) {
     CO_ASSIGN_OR_RETURN(fetched.file,
                         co_await look_up_with_contents(client, item.name, LookUpPurpose::kOpening,
@@ -93,11 +93,12 @@ Task<Result<FetchedFile>> fetch_file(Client& client, FetchItem item, RequestScop
     fetched.file = client.cache.get_file(item.file);
     CO_RETURN_IF_ERROR(co_await get_opening_attributes(client, *fetched.file, scope));
   }
-  const FileState& file = *fetched.file;
+  FileState& file = *fetched.file;
   fetched.attributes = file.get_attributes();
   client.cache.export_file(file.get_id());
   if (fetched.attributes.type == FileType::kRegular && !file.is_damaged() &&
       BlockCache::is_cacheable(client, file)) {
+    if (item.is_for_reader) client.users.prepare_open(file, scope);
     CO_RETURN_IF_ERROR(
         co_await fetch_ranges(client, fetched, item.ranges, std::move(contents), scope));
   }

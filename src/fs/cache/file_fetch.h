@@ -9,6 +9,7 @@ struct FetchItem {
   FileId file;  ///< If it is set, `name` is ignored.
   /// Each has at most `kMaxIoSize` bytes, and begins at a multiple of `kBlockSize`.
   std::vector<ByteRange> ranges;
+  bool is_for_reader = true;  ///< An application's read-only open will then need no message.
 };
 
 struct FetchedRange {

@@ -22,10 +22,8 @@ bool has_writable_handle(const FileState& file) {
   return file.activity && file.activity->writable_handle_count > 0;
 }
 
-/// Only an eviction needs the lists, and a store of two nodes evicts no daemon that still runs.
 bool needs_registration(const Client& client) {
-  return client.node.get_view().get_node_count() > kMinMemberCount ||
-         is_bug_planted("two_nodes_register_readers");
+  return are_readers_listed(client.node.get_view()) || is_bug_planted("two_nodes_register_readers");
 }
 
 }  // namespace
@@ -36,6 +34,7 @@ void UserRegistry::add_reader(FileId file) {
 }
 
 void UserRegistry::remove_reader(FileId file) {
+  grants_.record_use(file);
   Registration& registration = registrations_.at(file);
   if (--registration.reader_count == 0 && registration.state != State::kAdding &&
       registration.state != State::kRemoving) {
@@ -43,7 +42,13 @@ void UserRegistry::remove_reader(FileId file) {
   }
 }
 
-Task<Status> UserRegistry::register_user(const FileState& file, Deadline deadline) {
+bool UserRegistry::has_readers(FileId file) const {
+  const auto found = registrations_.find(file);
+  return found != registrations_.end() && found->second.reader_count > 0;
+}
+
+Task<Status> UserRegistry::register_user(FileState& file, RequestScope scope) {
+  const Deadline deadline = scope.deadline;
   constexpr Duration kSurvivalPollInterval = 100ms;
   // The last poll of an orphan may have found it closed, and its freeing may be in flight.
   if (client_.node.membership.is_sole_survivor() && !file.inode.attributes.is_linked &&
@@ -58,10 +63,16 @@ Task<Status> UserRegistry::register_user(const FileState& file, Deadline deadlin
   if (registration.state == State::kListed && !file.inode.attributes.is_linked) {
     registration.state = State::kUnlisted;
   }
+  bool has_requested_grant = false;
   while (registration.state != State::kListed && !client_.node.membership.is_sole_survivor()) {
     if (registration.error_code != 0) co_return Error{registration.error_code};
+    // A `RemoveUser` in flight could erase the entry into which a primary turns the grant.
+    if (registration.state == State::kUnlisted && grants_.has_grant(file)) break;
     if (deadline.has_passed()) co_return Error{ETIMEDOUT};
-    if (registration.state == State::kUnlisted) {
+    if (registration.state == State::kUnlisted && grants_.may_get_grant(file) &&
+        !std::exchange(has_requested_grant, true)) {
+      CO_RETURN_IF_ERROR(co_await fetch_reader_grant(client_, file, scope));
+    } else if (registration.state == State::kUnlisted) {
       executor.spawn(send_addition(file.get_id()));
     } else {
       co_await registration.changed.wait(
@@ -69,6 +80,32 @@ Task<Status> UserRegistry::register_user(const FileState& file, Deadline deadlin
     }
   }
   co_return {};
+}
+
+void UserRegistry::prepare_open(FileState& file, RequestScope scope) {
+  if (grants_.has_grant(file)) {
+    grants_.record_use(file.get_id());
+  } else if (needs_registration(client_) && !registrations_.contains(file.get_id())) {
+    client_.node.executor.spawn(register_early(client_.cache.get_file(file.get_id()), scope));
+  }
+}
+
+Task<> UserRegistry::register_early(FileRef file, RequestScope scope) {
+  add_reader(file->get_id());
+  std::ignore = co_await register_user(*file, scope);  // The open repeats it.
+  remove_reader(file->get_id());
+}
+
+void UserRegistry::remove_listings(std::span<const FileId> files) {
+  absl::btree_map<ShardId, std::vector<FileId>> batches;
+  for (const FileId file : files) {
+    if (registrations_.contains(file) || has_writable_handle(*client_.cache.get_file(file)))
+      continue;
+    registrations_[file].state = State::kRemoving;
+    batches[get_inode_shard(file)].push_back(file);
+  }
+  for (auto& [shard, batch] : batches)
+    client_.node.executor.spawn(send_removal(shard, std::move(batch)));
 }
 
 void UserRegistry::restore_registration(const FileState& file) {

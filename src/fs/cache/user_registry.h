@@ -3,27 +3,35 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
-#include "fs/cache/file_cache.h"
-#include "replication/requests/deadline.h"
+#include "fs/cache/reader_grant_table.h"
 
 namespace mayfly {
 
 struct Client;
 
 /// Keeps this node among the users (metadata/files/users.h) of the files that applications have
-/// open for reading. It leaves the lists in batches, so a close and a prompt reopen send no
-/// request.
+/// open for reading, unless it has a reader grant. It leaves the lists in batches, so a close and a
+/// prompt reopen send no request.
 class UserRegistry {
  public:
-  explicit UserRegistry(Client& client) : client_(client) {}
+  explicit UserRegistry(Client& client) : client_(client), grants_(client) {}
+
+  ReaderGrantTable& get_grants() { return grants_; }
 
   void add_reader(FileId file);
   void remove_reader(FileId file);
+  bool has_readers(FileId file) const;
 
-  /// Returns once this node is a user of `file`, which has a reader and a hold, or is the sole
-  /// survivor. In a store of two nodes it returns at once. A sole survivor gets ESTALE for an
-  /// unlinked file of which it has no other handle.
-  Task<Status> register_user(const FileState& file, Deadline deadline);
+  /// Returns once this node has a grant for, or is a user of, `file`, which has a reader and a
+  /// hold, or is the sole survivor. In a store of two nodes it returns at once. A sole survivor
+  /// gets ESTALE for an unlinked file of which it has no other handle.
+  Task<Status> register_user(FileState& file, RequestScope scope);
+
+  /// Starts what an open of `file`, which has a hold, would have to wait for.
+  void prepare_open(FileState& file, RequestScope scope);
+
+  /// Leaves the lists of those of `files` that this node does not use. A primary has added it.
+  void remove_listings(std::span<const FileId> files);
 
   /// Call it for each file in use after an eviction or a sole survival.
   void restore_registration(const FileState& file);
@@ -38,6 +46,7 @@ class UserRegistry {
     Condition changed;
   };
 
+  Task<> register_early(FileRef file, RequestScope scope);
   Task<> send_addition(FileId id);
   Task<> send_removal(ShardId shard, std::vector<FileId> files);
   void end_request(FileId file, State state);
@@ -46,6 +55,7 @@ class UserRegistry {
   void start_removals();
 
   Client& client_;
+  ReaderGrantTable grants_;
   absl::node_hash_map<FileId, Registration> registrations_;
   absl::btree_set<FileId> idle_files_;  ///< They have no reader and no request in flight.
   bool has_removal_task_ = false;

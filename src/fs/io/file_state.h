@@ -102,6 +102,13 @@ struct FileActivity {
   }
 };
 
+/// See `ReaderGrantTable`.
+enum class ReaderGrantState : uint8_t {
+  kNone,
+  kValid,
+  kEnded,  ///< With the hold. Handles that were opened under it may remain.
+};
+
 /// What a node knows about one file.
 struct FileState : ListHook {
   using GroupHook = boost::intrusive::list_member_hook<
@@ -109,6 +116,7 @@ struct FileState : ListHook {
 
   InodeState inode;  ///< Always has the id; the rest is current only under a delegation.
   Hold hold = Hold::kNone;
+  ReaderGrantState reader_grant = ReaderGrantState::kNone;
   std::optional<BackupReadGrant> backup_reads;  ///< Of the latest delegation.
   CacheObserver* observer = nullptr;            ///< Set while it may have the attributes.
   uint32_t reference_count = 0;

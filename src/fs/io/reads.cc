@@ -60,6 +60,7 @@ Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t off
   }
   CO_RETURN_IF_ERROR(check_damage(file));
   if (is_application) client.prefetcher->record_read(process.id, file, {offset, offset + length});
+  if (is_application && offset == 0) client.first_reads.record_read(file.inode.attributes.size);
   // Must not suspend after the fetch: the next reply may lack a size that a sole survivor measured.
   const uint64_t end = std::min(offset + length, file.get_attributes().size);
   if (offset >= end) co_return ReadResult{};

@@ -84,7 +84,7 @@ size_t AttributeReadahead::fetch_entries(ListedPage& listed, const ListingPage& 
 }
 
 Task<> AttributeReadahead::fetch_entry(EntryName name) {
-  std::ignore = co_await fetch_file(client_, {std::move(name)},
+  std::ignore = co_await fetch_file(client_, {.name = std::move(name), .is_for_reader = false},
                                     {.lease = client_.node.membership.get_lease_id(),
                                      .deadline = client_.shards.make_deadline(kFetchTimeout),
                                      .is_batched = true});

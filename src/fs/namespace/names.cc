@@ -58,24 +58,34 @@ Task<Status> send_look_up(Client& client, const EntryName& name, LookUpContents*
   const ShardId shard = get_entry_shard(client.node.layout, name);
   const PendingGrant pending(client.cache, shard, scope.lease);
   LookUp request{name};
-  if (contents != nullptr) request.ranges = contents->ranges;
+  if (contents != nullptr) request = {name, contents->ranges, contents->is_for_reader};
+  ReaderGrantTable& reader_grants = client.users.get_grants();
+  const uint64_t release_count = reader_grants.get_release_count();
   CO_ASSIGN_OR_RETURN(EntryGrant grant, co_await client.shards.call(shard, request, scope));
   if (grant.inode && contents != nullptr) {
-    *contents = {std::move(request.ranges), grant.file, grant.inode->state.attributes.version,
-                 std::move(grant.contents)};
+    *contents = {std::move(request.ranges), request.requests_reader_grant, grant.file,
+                 grant.inode->state.attributes.version, std::move(grant.contents)};
   }
+  const bool is_reader_grant = grant.inode && grant.inode->is_reader_grant;
   found = install_entry(client, pending, name, std::move(grant));
+  if (is_reader_grant) reader_grants.install_grant(pending, release_count, *found.file);
   co_return {};
 }
 
-Task<Result<FileRef>> look_up_with_first_block(Client& client, const EntryName& name,
-                                               RequestScope scope) {
-  LookUpContents contents{{{0, kBlockSize}}};
-  CO_ASSIGN_OR_RETURN(FileRef file, co_await look_up_with_contents(
-                                        client, name, LookUpPurpose::kReading, &contents, scope));
+/// Looks up a name that is not cached, and brings what a following open and read would need.
+Task<Result<FileRef>> look_up_before_open(Client& client, const EntryName& name,
+                                          LookUpPurpose purpose, RequestScope scope) {
+  LookUpContents contents{.is_for_reader = (co_await CurrentProcess()).get_session_id != nullptr};
+  if (purpose == LookUpPurpose::kReading ||
+      (contents.is_for_reader && client.first_reads.take_lookup())) {
+    contents.ranges = {{0, client.first_reads.get_byte_count()}};
+  }
+  CO_ASSIGN_OR_RETURN(FileRef file,
+                      co_await look_up_with_contents(client, name, purpose, &contents, scope));
   if (!contents.blocks.empty() && contents.blocks.front() &&
       contents.version == file->inode.attributes.version) {
-    client.blocks.insert_small_file(file->inode.attributes, *contents.blocks.front());
+    client.blocks.insert_first_blocks(file->inode.attributes, contents.ranges.front().end,
+                                      *contents.blocks.front());
   }
   co_return file;
 }
@@ -133,8 +143,8 @@ Task<Status> begin_creation(Client& client, const EntryName& name, EntryConditio
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope) {
   client.attribute_readahead.record_lookup(name);
-  if (purpose == LookUpPurpose::kReading && !client.cache.find_name(name))
-    return look_up_with_first_block(client, name, scope);
+  if (purpose != LookUpPurpose::kAttributes && !client.cache.find_name(name))
+    return look_up_before_open(client, name, purpose, scope);
   return look_up_with_contents(client, name, purpose, nullptr, scope);
 }
 
@@ -155,7 +165,10 @@ Task<Result<FileRef>> look_up_with_contents(Client& client, const EntryName& nam
   if (found.has_current_inode && !may_lack_writes) co_return file;
   const auto get_attributes =
       purpose == LookUpPurpose::kOpening ? get_opening_attributes : get_current_attributes;
+  const bool is_for_reader = contents != nullptr && contents->is_for_reader;
+  if (is_for_reader) client.users.add_reader(file->get_id());  // A `GetInode` then brings a grant.
   const Result<Attributes> attributes = co_await get_attributes(client, *file, scope);
+  if (is_for_reader) client.users.remove_reader(file->get_id());
   // A freed inode means that the entry has changed since it was read.
   if (attributes.get_code() == ESTALE && !is_bug_planted("lookup_not_repeated")) {
     co_return Error{kConflict};

@@ -12,6 +12,7 @@ enum class LookUpPurpose : uint8_t { kAttributes, kReading, kOpening };
 /// File data to request with a lookup, and what has arrived of it. See `EntryGrant::contents`.
 struct LookUpContents {
   std::vector<ByteRange> ranges;
+  bool is_for_reader = false;  ///< An application is likely to open the file for reading.
   FileId file;
   uint64_t version = 0;
   std::vector<std::optional<BlockList>> blocks;  ///< Not verified.

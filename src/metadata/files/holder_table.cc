@@ -34,27 +34,35 @@ Task<Result<typename Request::Reply>> HolderTable::call_holder(LeasedNode holder
   co_return Error{kNotServing};
 }
 
-Task<> HolderTable::recover_holders(FileId first_new_file) {
+auto HolderTable::ask_members(FileId first_new_file) -> Task<std::vector<ReaderReport>> {
   first_new_file_ = first_new_file;
-  const auto self = shared_from_this();
-  const ReportHolds request{shard_->get_id(), context_.get_epoch()};
   std::vector<NodeId> members;
-  if (request.epoch > Epoch{1} && !is_bug_planted("new_primary_skips_recovery")) {
+  if (context_.get_epoch() > Epoch{1} && !is_bug_planted("new_primary_skips_recovery")) {
     members = context_.get_view().get_members();
   }
-  const auto ask_member = [&](size_t index) -> Task<Status> {
+  std::vector<ReaderReport> reports;
+  const auto collect_report = [&](size_t index) -> Task<Status> {
     const LeasedNode member{members[index], context_.get_view().get_lease_id(members[index])};
-    CO_ASSIGN_OR_RETURN(const auto files, co_await call_holder(member, request));
-    for (const FileId file : files) {
-      if (add_holder(file, {member.node, member.lease}, false, Hold::kHeld)) {
-        Row& row = rows_.at({file, member.node});
-        row.is_recovered = row.may_have_locks = true;
-      }
-    }
+    if (auto report = co_await ask_member(member)) reports.push_back(*std::move(report));
     co_return {};
   };
-  // It fails only if the term has ended, which `wait_for_recovery` reports.
-  std::ignore = co_await run_concurrently(members.size(), kCallConcurrency, ask_member);
+  std::ignore = co_await run_concurrently(members.size(), kCallConcurrency, collect_report);
+  co_return reports;
+}
+
+auto HolderTable::ask_member(LeasedNode member) -> Task<std::optional<ReaderReport>> {
+  const ReportHolds request{shard_->get_id(), context_.get_epoch()};
+  Result<ReportHolds::Reply> reply = co_await call_holder(member, request);
+  if (!reply || !context_.is_lease_current(member.node, member.lease)) co_return std::nullopt;
+  for (const FileId file : reply->files) {
+    add_holder(file, {member.node, member.lease}, false, Hold::kHeld);
+    Row& row = rows_.at({file, member.node});
+    row.is_recovered = row.may_have_locks = true;
+  }
+  co_return ReaderReport{member, std::move(reply->reader_files)};
+}
+
+void HolderTable::finish_recovery() {
   is_recovered_ = true;
   recovery_epoch_ = context_.get_epoch();
   recovered_.notify_all();
@@ -98,6 +106,22 @@ void HolderTable::remove_holder(FileId file, const RequestId& request) {
   --node_total_;
 }
 
+void HolderTable::remove_reader(FileId file, const RequestId& request) {
+  const auto row = rows_.find({file, request.node});
+  if (row != rows_.end() && row->second.added_by < request.get_order())
+    row->second.is_reader = false;
+}
+
+auto HolderTable::take_readers(NodeId node) -> ReaderReport {
+  ReaderReport report{{node}};
+  for (auto& [key, row] : rows_) {
+    if (key.second != node || !std::exchange(row.is_reader, false)) continue;
+    report.reader.lease = std::max(report.reader.lease, row.added_by.first);
+    report.files.push_back(key.first);
+  }
+  return report;
+}
+
 bool HolderTable::has_holders(FileId file, size_t min_count) const {
   auto row = rows_.lower_bound({file, {}});
   while (row != rows_.end() && --min_count > 0) ++row;
@@ -111,6 +135,7 @@ std::vector<LeasedNode> HolderTable::select_holders(FileId file, RecallScope sco
     if (key.first != file) break;
     if (scope == RecallScope::kAll || (scope == RecallScope::kName && row.has_name) ||
         (scope == RecallScope::kAttributes && row.has_attributes) ||
+        (scope == RecallScope::kReader && row.is_reader) ||
         (scope == RecallScope::kSharedHold && row.has_shared_hold)) {
       holders.push_back({key.second, row.added_by.first});
     }

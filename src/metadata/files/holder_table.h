@@ -14,6 +14,7 @@ enum class RecallScope : uint8_t {
   kName,        ///< Those that cache the file's entry.
   kAttributes,  ///< Those that cache its attributes.
   kSharedHold,  ///< Those that have `Hold::kShared`.
+  kReader,      ///< Those that have a reader grant.
   kAll,
 };
 
@@ -29,8 +30,28 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
               const EvictionLog& evictions);
   ~HolderTable() { node_total_ -= rows_.size(); }
 
-  /// The files that are created in this term have ids from `first_new_file` on.
-  Task<> recover_holders(FileId first_new_file);
+  /// The files that a node may have open under reader grants.
+  struct ReaderReport {
+    LeasedNode reader;
+    std::vector<FileId> files;
+  };
+
+  /// Rebuilds the table, and returns the reports of the members that have answered. The files that
+  /// are created in this term have ids from `first_new_file` on.
+  Task<std::vector<ReaderReport>> ask_members(FileId first_new_file);
+
+  /// Adds the holds of `member`. Returns nothing if its lease id or this term ends first.
+  Task<std::optional<ReaderReport>> ask_member(LeasedNode member);
+
+  void finish_recovery();
+  bool is_recovered() const { return is_recovered_; }
+  Task<Status> wait_for_recovery();
+
+  /// See reader_grants.h. `add_reader` needs a holder. `remove_reader` keeps a grant that a later
+  /// request than `request` may have got.
+  void add_reader(FileId file, NodeId node) { rows_.at({file, node}).is_reader = true; }
+  void remove_reader(FileId file, const RequestId& request);
+  ReaderReport take_readers(NodeId node);
 
   /// Records the sender of `request`. Returns false if its lease id has ended.
   bool add_holder(FileId file, const RequestId& request, bool has_name, Hold hold);
@@ -73,10 +94,10 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
     bool is_recovered = false;    ///< The request that added it in an earlier term is unknown.
     bool may_have_locks = false;  ///< The node has had a delegation since it last reported none.
     bool has_shared_hold = false;
+    bool is_reader = false;
   };
   using Rows = absl::btree_map<std::pair<FileId, NodeId>, Row>;
 
-  Task<Status> wait_for_recovery();
   void remember_evicted_holder(FileId file, NodeId node);
   /// Returns the nodes in a grace period that may have granted themselves a lock on `file`.
   std::vector<NodeId> list_possible_lockers(FileId file);

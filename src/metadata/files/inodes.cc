@@ -172,12 +172,15 @@ Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode) {
   return holders.add_holder(file, operation.get_request_id(), false, hold) ? hold : Hold::kNone;
 }
 
-Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
+Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file, bool is_for_reader) {
   if (operation.attempt.is_read_only()) {
     co_return co_await read_inode_as_survivor(operation.shard, file);
   }
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await collect_flushes(operation.shard, file));
   InodeGrant grant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
+  grant.is_reader_grant =
+      is_for_reader && grant.hold != Hold::kNone &&
+      operation.shard.get_reader_grants().try_grant(file, inode, operation.get_sender().node);
   // An import writes in later epochs without recalling this grant.
   if (inode.is_importing && !is_bug_planted("importing_grant_reads_backups")) co_return grant;
   grant.backup_reads = {operation.shard.get_context().get_epoch(),
@@ -199,7 +202,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetIno
       CO_RETURN_IF_ERROR(co_await poll_writers(operation.shard, request.file));
     }
   }
-  co_return co_await grant_inode(operation, request.file);
+  co_return co_await grant_inode(operation, request.file, request.requests_reader_grant);
 }
 
 void apply_attribute_change(MetadataOperation operation, Mutation& mutation,

@@ -24,6 +24,7 @@ Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file);
 Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode);
 
 /// Recovers the inode and grants it. Unless the operation is read-only, the caller holds the latch.
-Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file);
+Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file,
+                                     bool is_for_reader = false);
 
 }  // namespace mayfly

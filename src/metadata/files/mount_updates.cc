@@ -30,8 +30,13 @@ std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, co
   Users nodes = list_reading_writers(inode);
   if (action != MountAction::kWriteBack) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
-    // A store of two nodes does not list its readers.
-    if (context.get_view().get_node_count() <= kMinMemberCount) {
+    if (!is_bug_planted("granted_reader_not_updated")) {
+      std::ranges::copy(shard.get_holders().select_holders(file, RecallScope::kReader),
+                        std::back_inserter(nodes));
+    }
+    std::ranges::copy(shard.get_reader_grants().list_unknown_users(file),
+                      std::back_inserter(nodes));
+    if (!are_readers_listed(context.get_view())) {
       for (const NodeId member : context.get_view().get_members()) nodes.push_back({member});
     }
   }
@@ -149,7 +154,8 @@ Task<Status> apply_pending_changes(MetadataShard& shard, FileId file) {
 }  // namespace
 
 bool is_open_elsewhere(MetadataOperation operation, FileId file, const Inode& inode) {
-  return has_other_node(select_nodes(operation.shard, file, inode, MountAction::kApplyChanges),
+  return !operation.shard.get_holders().is_recovered() ||
+         has_other_node(select_nodes(operation.shard, file, inode, MountAction::kApplyChanges),
                         operation.get_sender().node);
 }
 
@@ -160,6 +166,7 @@ Task<Status> serve_request(MetadataOperation operation, const UpdateMounts& requ
     shard.get_mounts().rows.erase({request.file, operation.get_sender().node});
     co_return {};
   }
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().wait_for_recovery());
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(request.file));
   if (!has_other_node(select_nodes(shard, request.file, inode, request.action),
                       operation.get_sender().node)) {

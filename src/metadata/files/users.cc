@@ -22,6 +22,8 @@ Status submit_user_change(MetadataOperation operation, Mutation mutation) {
 
 }  // namespace
 
+bool are_readers_listed(const View& view) { return view.get_node_count() > kMinMemberCount; }
+
 RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
 
 Users load_users(const MetadataShard& shard, FileId file) {
@@ -50,6 +52,7 @@ Users list_evicted_users(const MetadataShard& shard, FileId file) {
     return shard.get_context().is_lease_current(user.node, user.lease) ||
            shard.get_evictions().is_dead(user);
   });
+  std::ranges::copy(shard.get_reader_grants().list_unknown_users(file), std::back_inserter(users));
   return users;
 }
 

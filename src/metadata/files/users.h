@@ -3,8 +3,9 @@
 // The *users* of a file: the nodes that may have it open although no recall reaches them. The list
 // is replicated, because nobody can ask an evicted node which files it has open.
 //
-// A reader lists its node before its open returns. A writer is listed when its eviction ends its
-// registration. An unlink adds the holders that have the file in use; see orphans.h.
+// A reader without a grant (reader_grants.h) lists its node before its open returns. A writer is
+// listed when its eviction ends its registration. An unlink adds the holders that have the file in
+// use; see orphans.h.
 
 #include "metadata/metadata_shard.h"
 
@@ -27,6 +28,9 @@ struct RemoveUser {
 
   std::vector<FileId> files;
 };
+
+/// Only an eviction needs the lists, and a store of two nodes evicts no daemon that still runs.
+bool are_readers_listed(const View& view);
 
 RecordKey<Users> make_users_key(FileId file);
 Users load_users(const MetadataShard& shard, FileId file);

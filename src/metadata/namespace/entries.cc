@@ -14,12 +14,13 @@ namespace {
 
 /// Unless the operation is read-only, the caller holds the latch of the entry's file.
 Task<Result<EntryGrant>> grant_entry(MetadataOperation operation, const Entry& entry,
-                                     const std::vector<ByteRange>& ranges) {
+                                     const LookUp& request) {
   EntryGrant grant{entry.file, entry.type};
   if (operation.shard.has_inode_of(grant.file)) {
-    CO_ASSIGN_OR_RETURN(const InodeGrant inode, co_await grant_inode(operation, grant.file));
-    if (!ranges.empty())
-      grant.contents = co_await read_settled_ranges(operation, inode.state, ranges);
+    CO_ASSIGN_OR_RETURN(const InodeGrant inode,
+                        co_await grant_inode(operation, grant.file, request.requests_reader_grant));
+    if (!request.ranges.empty())
+      grant.contents = co_await read_settled_ranges(operation, inode.state, request.ranges);
     grant.inode = inode;
   }
   grant.is_delegated = !operation.attempt.is_read_only() &&
@@ -112,7 +113,7 @@ Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp
   }
   CO_ASSIGN_OR_RETURN(const LatchedEntry latched, co_await read_entry(operation, request.name));
   if (!latched.entry) co_return Error{ENOENT};
-  co_return co_await grant_entry(operation, *latched.entry, request.ranges);
+  co_return co_await grant_entry(operation, *latched.entry, request);
 }
 
 Task<Result<CreateEntry::Reply>> serve_request(MetadataOperation operation,

@@ -57,6 +57,7 @@ struct InodeGrant {
   InodeState state;
   Hold hold = Hold::kNone;
   std::optional<BackupReadGrant> backup_reads;
+  bool is_reader_grant = false;  ///< See metadata/files/reader_grants.h.
 };
 
 struct EntryGrant {
@@ -76,6 +77,7 @@ struct LookUp {
 
   EntryName name;
   std::vector<ByteRange> ranges;  ///< File data that the reply should have, if that costs no wait.
+  bool requests_reader_grant = false;
 
   bool is_valid() const {
     return ranges.size() <= kMaxRangeCount && count_data_bytes() < kMinBulkBytes &&
@@ -195,6 +197,7 @@ struct GetInode {
 
   FileId file;
   SizeSource size_source = SizeSource::kInode;
+  bool requests_reader_grant = false;
 };
 
 struct SetAttributes {
@@ -363,7 +366,10 @@ struct EndDeferral {
 struct ReportHolds {
   static constexpr std::string_view kName = "metadata.report_holds";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = std::vector<FileId>;
+  struct Reply {
+    std::vector<FileId> files;
+    std::vector<FileId> reader_files;  ///< Those that may be open under a reader grant.
+  };
 
   ShardId shard;
   Epoch epoch;

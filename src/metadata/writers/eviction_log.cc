@@ -56,4 +56,13 @@ std::vector<NodeId> EvictionLog::list_nodes_in_grace_period(Epoch last_epoch) co
   return nodes;
 }
 
+std::vector<LeasedNode> EvictionLog::list_silent_evictions(Epoch epoch) const {
+  std::vector<LeasedNode> nodes;
+  for (const auto& [node, eviction] : silent_evictions_) {
+    const LeasedNode holder{node, {eviction.epoch.value - 1}};
+    if (eviction.epoch > epoch && !is_dead(holder)) nodes.push_back(holder);
+  }
+  return nodes;
+}
+
 }  // namespace mayfly

@@ -35,6 +35,10 @@ class EvictionLog {
   /// Returns whether `node` was evicted as silent within the last `duration`.
   bool was_evicted_within(NodeId node, Duration duration) const;
 
+  /// Returns the daemons that were evicted as silent after `epoch`, and are not dead. They may have
+  /// rejoined.
+  std::vector<LeasedNode> list_silent_evictions(Epoch epoch) const;
+
   /// Returns whether a silent node was ever evicted.
   bool has_silent_eviction() const { return !silent_evictions_.empty(); }
 

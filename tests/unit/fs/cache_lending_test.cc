@@ -28,7 +28,8 @@ TEST(CacheLendingTest, SuspendedTableLosesItsBlocksAndTheirMemory) {
 
   // During the release, the kernel would replace the bytes of a new block with zeros.
   const std::array contents = {std::byte{1}};
-  cache.insert_small_file({.id = key.file, .size = contents.size()}, make_blocks(0, contents));
+  cache.insert_first_blocks({.id = key.file, .size = contents.size()}, kBlockSize,
+                            make_blocks(0, contents));
   EXPECT_FALSE(table.contains(key));
 }
 

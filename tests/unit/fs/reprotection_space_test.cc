@@ -83,8 +83,9 @@ TEST(ReprotectionSpaceTest, StoreThatFillsDuringAPauseSurvivesACrash) {
 }
 
 TEST(ExpectedFailureTest, StoreThatFillsAgainAfterARejoinSurvivesACrash) {
-  const auto is_protected_after_crash = [](bool writes_after_rejoin) {
+  const auto is_protected_after_crash = [](bool writes_after_rejoin, Duration start_delay = {}) {
     TestCluster cluster(make_small_store_options(3));
+    cluster.run_for(start_delay);
     const auto fill_store = [&](int round) {
       for (size_t index = 0; index < 300; ++index) {
         const EntryName name{kRootDirectory, fmt::format("{}-{}", round, index)};
@@ -107,7 +108,10 @@ TEST(ExpectedFailureTest, StoreThatFillsAgainAfterARejoinSurvivesACrash) {
     return cluster.wait_until_protected(60s);
   };
   ASSERT_TRUE(is_protected_after_crash(false));
-  const bool is_protected = is_protected_after_crash(true);
+  // Whether the sum exceeds the limit depends on the order of the migrations.
+  bool is_protected = true;
+  for (Duration delay{}; is_protected && delay < 10s; delay += 330ms)
+    is_protected = is_protected_after_crash(true, delay);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected), "is_protected");
 }
 

@@ -285,7 +285,8 @@ TEST(SoleSurvivorTest, LookupDoesNotWaitForTheRegistrationOfAReader) {
     TestCluster cluster;
     const TestFile file = cluster.add_file();
     cluster.filter_requests<Replicate>(kPrimary, FrameAction::kDrop);
-    const auto open = cluster.client.with_process(10).open_file(file.id);
+    // The primary's own node gets no reader grant.
+    const auto open = cluster.get_client(kPrimary).with_process(10).open_file(file.id);
     cluster.run_briefly();
     return cluster.get_client(kSpare).look_up(file.name).get_code();
   };

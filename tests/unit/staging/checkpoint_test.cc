@@ -159,6 +159,7 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
                                kGenerationCount);
   testing::AssertionResult result = testing::AssertionSuccess();
   int generation = -1;
+  bool has_committed_during_writes = false;
   const auto check_recovery = [&] {
     SimulatedArchive archive = cluster.get_archive().make_copy();
     RecoveryOptions options = cluster.make_copy_recovery_options();
@@ -169,6 +170,8 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
     const int previous = std::exchange(generation, program.check_checkpoint(archive, result));
     if (generation < previous)
       result = testing::AssertionFailure() << "lost generation " << previous;
+    has_committed_during_writes |=
+        generation >= kGenerationCount / 3 && generation < kGenerationCount - 1;
   };
   SeededFault fault(cluster, seed);
   cluster.get_simulation().run_for(20s);
@@ -181,7 +184,10 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
   cluster.get_simulation().run_for(15s);
   if (has_fault) fault.heal_fault();
   cluster.get_simulation().run_until([&] { return !program.is_running(); }, 10min);
-  if (result && generation < kGenerationCount / 3) {
+  // A fault can restart a commit of 14 s just before its end, and the next one outlasts the
+  // program.
+  cluster.get_simulation().run_until([&] { return has_committed_during_writes; }, 15s);
+  if (result && !has_committed_during_writes) {
     result = testing::AssertionFailure() << "the last commit has generation " << generation;
   }
   EXPECT_TRUE(check_success(cluster.finish_job())) << cluster.get_files().read_log();
