@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "client/library/user_memory.h"
+#include "client/library/warm_up.h"
 #include "frontend/fuse/mount/client_interface.h"
 
 namespace mayfly::client {
@@ -15,11 +16,7 @@ constexpr uint64_t kMinPieceSize = 512 * kKiB;
 constexpr int kMaxAttemptCount = 4;
 
 /// A process that writes only this often would spend more on a connection than it saves.
-constinit std::atomic<int32_t> unconnected_write_count = 4;
-
-bool try_decrement(std::atomic<int32_t>& count) {
-  return count.load() > 0 && count.fetch_sub(1) > 0;
-}
+constinit WarmUp warm_up(4);
 
 /// Returns whether the kernel would only pass a write up to `end` on to the daemon.
 bool is_plain_write(int descriptor, uint64_t end) {
@@ -50,9 +47,9 @@ int64_t FileWriter::write(int descriptor, std::span<const iovec> segments, int64
   const int64_t length = get_transfer_length(segments);
   if (offset < 0 || length <= 0 || length > static_cast<int64_t>(kMaxFileSize) - offset)
     return kUseMount;
-  const bool is_skipped = try_decrement(skip_count_);
-  const bool is_early = try_decrement(unconnected_write_count);
-  if (is_skipped || is_early || !is_plain_write(descriptor, offset + length)) return kUseMount;
+  const bool is_skipped = skip_count_.load() > 0 && skip_count_.fetch_sub(1) > 0;
+  if (!warm_up.admit_call() || is_skipped || !is_plain_write(descriptor, offset + length))
+    return kUseMount;
   Connection* const connection = connect_to_device(identity_.device);
   const uint64_t min_buffer_size =
       std::cmp_greater(length, kMaxIoSize) ? 2 * kMinPieceSize : length;

@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <sys/sysmacros.h>
 
-#include <cstdlib>
 #include <cstring>
 
 #include "client/library/mount_monitor.h"
 #include "client/library/user_memory.h"
+#include "client/library/warm_up.h"
 
 namespace mayfly::client {
 namespace {
@@ -16,23 +16,7 @@ using ipc::ResolvePurpose;
 
 /// A process leaves this many paths of a store to the kernel. That takes about as long as
 /// connecting, and keeps shells and small tools from occupying a session.
-constexpr uint64_t kDefaultKernelPathCount = 32;
-
-constinit uint64_t kernel_path_count = UINT64_MAX;
-constinit std::atomic<uint64_t> store_path_count = 0;
-
-[[gnu::constructor]] void initialize_resolver() {
-  const char* const variable = std::getenv("MAYFLY_FAST_PATHS");
-  const std::string_view mode = variable != nullptr ? variable : "";
-  if (mode != "never") kernel_path_count = mode == "always" ? 0 : kDefaultKernelPathCount;
-}
-
-/// Counts a path of a store, and returns whether the process has had enough of them.
-bool count_store_path() {
-  if (store_path_count >= kernel_path_count) return true;
-  ++store_path_count;
-  return false;
-}
+constinit WarmUp warm_up(32);
 
 /// Where a walk stands.
 struct Position {
@@ -119,7 +103,7 @@ std::optional<ResolvedFile> resolve_store_path(int directory, std::string_view p
   ResolvedFile file = {
       .owner = {start.stx_uid, start.stx_gid},
       .mount = find_mount_of_device(makedev(start.stx_dev_major, start.stx_dev_minor))};
-  if (file.mount == nullptr || !count_store_path() || !CallScope::is_available()) return {};
+  if (file.mount == nullptr || !warm_up.admit_call() || !CallScope::is_available()) return {};
   file.connection = connect_to_mount(*file.mount);
   if (file.connection == nullptr || !is_plain_mount(*file.mount, start) ||
       !walk_path({decode_inode_number(start.stx_ino), path}, purpose, file) ||
@@ -148,7 +132,7 @@ std::optional<ResolvedFile> resolve_open_file(const MountedFile& file) {
   return ResolvedFile{0, *attributes, file.owner, mount, connection};
 }
 
-void restart_path_count() { store_path_count = 0; }
+void restart_path_count() { warm_up.reset_count(); }
 
 std::string_view read_path_argument(const char* path) {
   if (!has_mounts() || !is_memory_readable(path, 1)) return {};

@@ -4,6 +4,7 @@
 
 #include <cstdarg>
 
+#include "client/library/announced_calls.h"
 #include "client/library/rename.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/direct_opens.h"
@@ -30,7 +31,8 @@ MAYFLY_INTERPOSE(int, open, const char* path, int flags, ...) {
   va_end(arguments);
   if (const auto result = try_open_on_read_mount(AT_FDCWD, path, flags)) return *result;
   flags = add_direct_open_flag(AT_FDCWD, path, flags);
-  return finish_open(next_open(path, flags, mode), flags);
+  const std::optional<int> created = client::try_announced_create(AT_FDCWD, path, flags, mode);
+  return finish_open(created ? *created : next_open(path, flags, mode), flags);
 }
 MAYFLY_ALIAS(open64, open);
 
@@ -41,7 +43,8 @@ MAYFLY_INTERPOSE(int, openat, int directory, const char* path, int flags, ...) {
   va_end(arguments);
   if (const auto result = try_open_on_read_mount(directory, path, flags)) return *result;
   flags = add_direct_open_flag(directory, path, flags);
-  return finish_open(next_openat(directory, path, flags, mode), flags);
+  const std::optional<int> created = client::try_announced_create(directory, path, flags, mode);
+  return finish_open(created ? *created : next_openat(directory, path, flags, mode), flags);
 }
 MAYFLY_ALIAS(openat64, openat);
 

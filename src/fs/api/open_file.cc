@@ -205,13 +205,17 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes, 
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
   if (bytes.empty()) co_return {};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
+  // The processes of a node store adjacent records in parallel. But the call of a background write
+  // has returned, so a write through another handle can be its successor.
+  const bool has_caller = (co_await CurrentProcess()).get_session_id != nullptr;
+  WriteEnds& ends = has_caller ? write_ends_ : file_->get_activity().ordered_write_ends;
   // Stage-in and S3 overlap the writes of files that nobody follows.
   std::optional<OrderedWrite> ordering;
-  if (opener_.get_session_id != nullptr) ordering.emplace(*file_, offset + bytes.size());
+  if (opener_.get_session_id != nullptr) ordering.emplace(*file_, ends, offset + bytes.size());
   const auto attempt = [&](RequestScope scope) -> Task<Status> {
     if (filter.mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
-    co_return co_await write_data(client_, *file_, offset, bytes, filter, ordering.has_value(),
-                                  scope);
+    co_return co_await write_data(client_, *file_, offset, bytes, filter,
+                                  ordering ? &ends : nullptr, scope);
   };
   co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
 }

@@ -2,6 +2,7 @@
 
 #include "fs/api/client.h"
 #include "fs/io/write_filter.h"
+#include "fs/io/writes.h"
 
 namespace mayfly {
 
@@ -76,6 +77,7 @@ class OpenFile {
   /// Only the flush of such a handle clears the marks of dead writers.
   bool has_unsynced_modifications_ = false;
   HandleState state_;
+  WriteEnds write_ends_;
   /// The inode's `kill_count` if it had a dead writer at the open, until the mark is cleared.
   std::optional<uint32_t> kill_count_;
 };

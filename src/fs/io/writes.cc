@@ -248,8 +248,8 @@ void record_modification(Client& client, FileState& file) {
 }
 
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, WriteFilter& filter, bool is_ordered,
-                        RequestScope scope) {
+                        std::span<const std::byte> bytes, WriteFilter& filter,
+                        const WriteEnds* ordered_ends, RequestScope scope) {
   if (bytes.empty()) co_return {};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
   if (!filter.is_valid_for(bytes.size())) co_return Error{EINVAL};
@@ -258,10 +258,10 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
       co_await prepare_write(client, file, range, scope, /*defers_announcement=*/true));
   FileActivity& activity = *file.activity;
   const auto needs_ordering = [&] {
-    return is_ordered && range.end > file.get_attributes().size &&
+    return ordered_ends != nullptr && range.end > file.get_attributes().size &&
            !is_bug_planted("extending_writes_unordered");
   };
-  while (needs_ordering() && std::ranges::count(activity.ordered_write_ends, offset) > 0) {
+  while (needs_ordering() && std::ranges::count(*ordered_ends, offset) > 0) {
     if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
     co_await activity.changed.wait(scope.deadline.get_earliest_time());
     CO_RETURN_IF_ERROR(
@@ -272,13 +272,13 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
                                   needs_ordering(), scope);
 }
 
-OrderedWrite::OrderedWrite(FileState& file, uint64_t end)
-    : activity_(file.get_activity()), end_(end) {
-  activity_.ordered_write_ends.push_back(end);
+OrderedWrite::OrderedWrite(FileState& file, WriteEnds& ends, uint64_t end)
+    : activity_(file.get_activity()), ends_(ends), end_(end) {
+  ends_.push_back(end);
 }
 
 OrderedWrite::~OrderedWrite() {
-  activity_.ordered_write_ends.erase(std::ranges::find(activity_.ordered_write_ends, end_));
+  ends_.erase(std::ranges::find(ends_, end_));
   activity_.changed.notify_all();
 }
 

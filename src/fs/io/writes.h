@@ -33,23 +33,26 @@ Task<T> track_write(Client& client, FileState& file, Task<T> write) {
   co_return result;
 }
 
-/// If `bytes` extend the file and `is_ordered`, they are stored
-/// after the `OrderedWrite` that ends at `offset`, and in ascending order, so a fault leaves no
-/// hole.
-Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, WriteFilter& filter, bool is_ordered,
-                        RequestScope scope);
+/// The ends of the writes in flight that are ordered among each other.
+using WriteEnds = absl::InlinedVector<uint64_t, 2>;
 
-/// Makes an extending write that begins at `end` wait until this object is destroyed.
+/// If `bytes` extend the file and `ordered_ends` is not null, they are stored after the
+/// `OrderedWrite` that ends at `offset`, and in ascending order, so a fault leaves no hole.
+Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
+                        std::span<const std::byte> bytes, WriteFilter& filter,
+                        const WriteEnds* ordered_ends, RequestScope scope);
+
+/// Makes an extending write with `ends` that begins at `end` wait until this object is destroyed.
 class OrderedWrite {
  public:
-  OrderedWrite(FileState& file, uint64_t end);
+  OrderedWrite(FileState& file, WriteEnds& ends, uint64_t end);
   OrderedWrite(const OrderedWrite&) = delete;
   OrderedWrite& operator=(const OrderedWrite&) = delete;
   ~OrderedWrite();
 
  private:
   FileActivity& activity_;
+  WriteEnds& ends_;
   const uint64_t end_;
 };
 

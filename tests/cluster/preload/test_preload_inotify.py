@@ -1,23 +1,16 @@
 """Preloaded processes raise inotify events for a preloaded watcher on their node."""
 
-import contextlib
-import ctypes
 import os
 import signal
-import struct
 import time
 
 import pytest
 
 from support.client import Client, write_file
+from support.inotify import add_watch, read_events
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytestmark = pytest.mark.sanitizer
-
-EVENT_NAMES = {0x2: "modify", 0x8: "close_write", 0x40: "moved_from", 0x80: "moved_to",
-               0x100: "create", 0x200: "delete", 0x800: "move_self"}
-EVENT_MASK = sum(EVENT_NAMES)
-EVENT_HEADER = struct.Struct("iIII")
 
 
 @pytest.fixture
@@ -38,31 +31,6 @@ def watcher(mount):
 def writer(mount):
     with Client(mount, PRELOAD_PREFIX) as client:
         yield client
-
-
-def add_watch(path):
-    """Returns the descriptor of a new inotify instance, and that of the watch."""
-    libc = ctypes.CDLL("libc.so.6")
-    instance = libc.inotify_init1(os.O_NONBLOCK)
-    watch = libc.inotify_add_watch(instance, os.fsencode(path), EVENT_MASK)
-    assert watch >= 0
-    return instance, watch
-
-
-def remove_watch(instance, watch):
-    assert ctypes.CDLL("libc.so.6").inotify_rm_watch(instance, watch) == 0
-
-
-def read_events(instance):
-    events = []
-    with contextlib.suppress(BlockingIOError):
-        data = os.read(instance, 65536)
-        while data:
-            _, mask, _, length = EVENT_HEADER.unpack_from(data)
-            name = data[EVENT_HEADER.size:][:length].rstrip(b"\0").decode()
-            events.append(f"{EVENT_NAMES[mask & EVENT_MASK]} {name}".strip())
-            data = data[EVENT_HEADER.size + length:]
-    return events
 
 
 def change_directory_entries():

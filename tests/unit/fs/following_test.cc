@@ -144,6 +144,22 @@ std::pair<std::string, std::string> read_beside_paused_write(StartWrites start_w
   return {paused_contents, cluster.observer.read_file(followed.reader, offset).get()};
 }
 
+TEST(FollowingTest, AdjacentWriteOfAnotherHandleDoesNotWait) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  const uint64_t offset = followed.remote_offset + cluster.get_layout().chunk_size - 2;
+  const TestClient writer = cluster.client.with_process(10);
+  const FileHandle first_handle = writer.open_file(followed.file.id, kWritable).get();
+  const FileHandle second_handle = writer.open_file(followed.file.id, kWritable).get();
+  writer.write_file(first_handle, offset - 1, "0").get();
+  cluster.drop_requests_to<WriteData>(kOtherShard.primary);
+  const Future<Empty> first = writer.write_file(first_handle, offset, "11");
+  const Future<Empty> second = writer.write_file(second_handle, offset + 2, "22");
+  cluster.run_briefly();
+  EXPECT_FALSE(first.is_ready());
+  EXPECT_TRUE(second.is_ready());
+}
+
 TEST(FollowingTest, ReadShowsNoZerosForTheExtendingWritesOfAnEvictedNode) {
   for (const bool is_split : {false, true}) {
     const auto scenario = [&] {

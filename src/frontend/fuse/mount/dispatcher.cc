@@ -298,6 +298,11 @@ void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
       std::memcpy(&number, input, sizeof(number));
       return post_request(request, &FileOperations::write_back_mappings, number);
     }
+    if (AnnouncedCall call; command == kAnnounceCallCommand && input_size == sizeof(call) &&
+                            (flags & FUSE_IOCTL_DIR) != 0) {
+      std::memcpy(&call, input, sizeof(call));
+      return post_request(request, &NamespaceOperations::announce_call, info->fh, call);
+    }
     if (command == kAnnounceWatchCommand) return post_request(request, &WriteGuard::announce_watch);
     if (command == kCancelWritesCommand && (flags & FUSE_IOCTL_DIR) == 0)
       return post_request(request, &WriteGuard::cancel_writes, *info);

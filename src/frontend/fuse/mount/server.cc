@@ -112,11 +112,12 @@ class SessionServer final : public FuseServer {
     RETURN_IF_ERROR(notifier_.start_threads(descriptors.notifier_pipe));
     RETURN_IF_ERROR(notifier_.start_reply_threads(descriptors.main.device.get()));
     RETURN_IF_ERROR(inspector_.start_threads());
+    const auto may_have_entry = [this](const EntryName& entry) {
+      return nodes_.may_have_entry(entry.directory, entry.name);
+    };
     resolver_.get_moved_files().set_kernel_entries(
-        {std::bind_front(&SessionServer::wait_for_directory_lock, this),
-         [this](const EntryName& entry) {
-           return nodes_.may_have_entry(entry.directory, entry.name);
-         }});
+        {std::bind_front(&SessionServer::wait_for_directory_lock, this), may_have_entry});
+    resolver_.get_announced_calls().set_entry_filter(may_have_entry);
     page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));
     ASSIGN_OR_RETURN(session_, create_session(std::move(descriptors.main.device),
                                               make_fuse_callbacks(), &dispatcher_, write_reply));

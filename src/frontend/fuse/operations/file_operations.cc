@@ -46,6 +46,7 @@ Task<Result<Attributes>> FileOperations::revalidate_for_reading(KernelFile file,
 
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
                                                       std::string name, mode_t mode, int flags) {
+  resolver_.get_announced_calls().remove_call(caller.thread);
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
   // Another node may have created the file since the kernel's lookup.
   OpenOptions options = make_open_options(flags);

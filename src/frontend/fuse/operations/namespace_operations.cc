@@ -7,6 +7,7 @@
 #include <absl/time/time.h>
 
 #include "frontend/fuse/operations/lock_conversion.h"
+#include "fs/api/posix_attributes.h"
 
 namespace mayfly {
 namespace {
@@ -39,8 +40,15 @@ Task<Status> check_changed_target(FileSystem& file_system, FileId target, bool i
 Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
                                                       std::string name) {
   if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
+  AnnouncedCalls& announced = resolver_.get_announced_calls();
+  const bool is_skipped = announced.skips_lookup(caller.thread, {directory, name});
+  if (const AnnouncedCalls::Removal* removal = announced.find_removal(caller.thread);
+      removal != nullptr && removal->name == EntryName{directory, name}) {
+    co_return co_await look_up_removed_name(*removal);
+  }
   CO_RETURN_IF_ERROR(
       translate_removed_directory(co_await resolver_.check_access(caller, directory, X_OK)));
+  if (is_skipped) co_return Error{ENOENT};
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
       translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
@@ -145,8 +153,57 @@ Task<Result<EntryReply>> NamespaceOperations::make_link(Caller caller, FileId di
 }
 
 Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, std::string name) {
+  if (AnnouncedCalls& announced = resolver_.get_announced_calls();
+      announced.find_removal(caller.thread) != nullptr) {
+    announced.remove_call(caller.thread);
+    co_return {};
+  }
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
   co_return co_await file_system_.unlink_file(directory, std::move(name));
+}
+
+Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint64_t handle,
+                                                            AnnouncedCall call) {
+  if (caller.thread == 0) co_return Error{EOPNOTSUPP};
+  AnnouncedCalls& announced = resolver_.get_announced_calls();
+  announced.remove_call(caller.thread);
+  if (call.kind == AnnouncedCall::Kind::kNone) co_return IoctlReply();
+  call.name.back() = '\0';
+  EntryName name = {decode_inode_number(call.directory_inode), call.name.data()};
+  if (!name.is_valid()) co_return Error{EINVAL};
+  if (call.kind == AnnouncedCall::Kind::kCreate) {
+    announced.add_create(caller.thread, handle, std::move(name.name));
+    co_return IoctlReply();
+  }
+  if (call.kind != AnnouncedCall::Kind::kUnlink) co_return Error{EINVAL};
+  const Status status =
+      translate_removed_directory(co_await remove_ahead(caller, handle, std::move(name)));
+  if (status) co_return IoctlReply();
+  announced.remove_call(caller.thread);
+  co_return status.get_error();
+}
+
+Task<Status> NamespaceOperations::remove_ahead(Caller caller, uint64_t handle, EntryName name) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, name.directory, W_OK | X_OK));
+  CO_ASSIGN_OR_RETURN(const Attributes file,
+                      co_await file_system_.look_up_for_opening(name.directory, name.name));
+  // The kernel's inode of any other file stays in use, and must not get outdated attributes.
+  if (file.type != FileType::kRegular || file.link_count != 1 || page_cache_.is_file_open(file.id))
+    co_return Error{EOPNOTSUPP};
+  resolver_.get_announced_calls().add_removal(caller.thread, handle, {name, file});
+  co_return co_await file_system_.unlink_file(name.directory, std::move(name.name));
+}
+
+/// Gives the kernel the entry that `remove_ahead` has removed, so that it sends its UNLINK.
+Task<Result<EntryReply>> NamespaceOperations::look_up_removed_name(
+    AnnouncedCalls::Removal removal) {
+  if (removal.is_contended) {
+    const Result<Attributes> successor =
+        co_await file_system_.look_up_for_opening(removal.name.directory, removal.name.name);
+    // The kernel must report no removal of a new file. Only this error keeps its entry.
+    if (successor.get_code() != ENOENT) co_return Error{EINTR};
+  }
+  co_return EntryReply{removal.file};
 }
 
 Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directory,
@@ -208,6 +265,7 @@ Task<Result<ListingReply>> NamespaceOperations::read_directory(uint64_t handle, 
 Task<Status> NamespaceOperations::release_directory(uint64_t handle) {
   resolver_.get_retained_attributes().remove_open_directory(streams_.at(handle).get_directory());
   streams_.erase(handle);
+  resolver_.get_announced_calls().remove_handle(handle);
   const auto lock_handle = lock_handles_.extract(handle);
   if (!lock_handle) co_return {};
   co_return co_await file_system_.close_file(lock_handle.mapped());

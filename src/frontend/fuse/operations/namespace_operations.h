@@ -4,6 +4,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "frontend/fuse/mount/announced_call.h"
 #include "frontend/fuse/mount/reply.h"
 #include "frontend/fuse/operations/directory_stream.h"
 #include "frontend/fuse/operations/path_resolver.h"
@@ -54,6 +55,9 @@ class NamespaceOperations {
   Task<Result<ListingReply>> read_directory(uint64_t handle, uint64_t offset, size_t max_size);
   Task<Status> release_directory(uint64_t handle);
 
+  /// Serves `kAnnounceCallCommand` for the directory stream `handle`.
+  Task<Result<IoctlReply>> announce_call(Caller caller, uint64_t handle, AnnouncedCall call);
+
   /// Serves `kDeclareCheckpointCommand`.
   Task<Result<IoctlReply>> declare_checkpoint();
 
@@ -62,6 +66,9 @@ class NamespaceOperations {
                                           std::stop_token interruption);
 
  private:
+  Task<Status> remove_ahead(Caller caller, uint64_t handle, EntryName name);
+  Task<Result<EntryReply>> look_up_removed_name(AnnouncedCalls::Removal removal);
+
   Executor& executor_;
   FileSystem& file_system_;
   PathResolver& resolver_;

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "frontend/fuse/inspection/caller.h"
+#include "frontend/fuse/operations/announced_calls.h"
 #include "frontend/fuse/operations/moved_files.h"
 #include "frontend/fuse/operations/retained_attributes.h"
 #include "fs/api/file_system.h"
@@ -75,6 +76,7 @@ class PathResolver {
   void finish_request(Caller caller);
 
   RetainedAttributes& get_retained_attributes() { return retained_attributes_; }
+  AnnouncedCalls& get_announced_calls() { return announced_calls_; }
   MovedFiles& get_moved_files() { return moved_files_; }
 
  private:
@@ -108,6 +110,7 @@ class PathResolver {
   Executor& executor_;
   FileSystem& file_system_;
   MovedFiles moved_files_;
+  AnnouncedCalls announced_calls_;
   absl::flat_hash_map<pid_t, Retry> retries_;
   absl::flat_hash_map<FileId, HiddenPin> hidden_pins_;
   TimePoint hidden_retry_deadline_;

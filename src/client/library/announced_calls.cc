@@ -1,0 +1,173 @@
+#include "client/library/announced_calls.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include "client/library/mount_monitor.h"
+#include "client/library/path_resolver.h"
+#include "client/library/transfer.h"
+#include "client/library/warm_up.h"
+#include "frontend/fuse/mount/announced_call.h"
+
+namespace mayfly::client {
+namespace {
+
+/// So many calls are not announced: at first, which spares small tools a descriptor, and after an
+/// announcement that was of no use.
+constexpr uint32_t kPlainCallCount = 16;
+
+struct MountRoot {
+  dev_t device = 0;
+  PrivateDescriptor* descriptor = nullptr;
+};
+
+struct State {
+  WarmUp creates{kPlainCallCount};
+  WarmUp unlinks{kPlainCallCount};
+  Mutex mutex;
+  std::array<MountRoot, 8> roots;
+};
+
+constinit State state;
+
+/// The directory of the thread's last unlink, if the kernel and its security modules allowed that.
+[[gnu::tls_model("initial-exec")]] constinit thread_local InodeIdentity allowed_directory;
+
+[[gnu::constructor]] void register_fork_handler() {
+  ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&state); });
+}
+
+/// Returns a negated errno value on failure. No replacement in the preload library sees the call.
+int call_kernel(long number, auto... arguments) {
+  const long result = ::syscall(number, arguments...);
+  return result < 0 ? -errno : static_cast<int>(result);
+}
+
+/// Returns null if the root cannot be opened.
+PrivateDescriptor* get_root_descriptor(const MountEntry& mount) {
+  const std::lock_guard lock(state.mutex);
+  for (MountRoot& root : state.roots) {
+    if (root.device == mount.device) return root.descriptor;
+    if (root.device != 0) continue;
+    root.device = mount.device;
+    FileDescriptor opened(std::max(
+        call_kernel(SYS_openat, AT_FDCWD, get_mount_point(mount.device), O_DIRECTORY | O_CLOEXEC),
+        -1));
+    const std::optional<InodeIdentity> identity = identify_descriptor(opened.get());
+    if (identity && identity->device == mount.device)
+      root.descriptor = PrivateDescriptor::create(std::move(opened));
+    return root.descriptor;
+  }
+  return nullptr;
+}
+
+/// Returns a negated errno value on failure.
+int announce_call(const MountEntry& mount, AnnouncedCall call, std::string_view name = {}) {
+  PrivateDescriptor* const root = get_root_descriptor(mount);
+  if (root == nullptr) return -EBADF;
+  std::ranges::copy(name, call.name.begin());
+  return root->use_number(
+      [&](int number) { return call_kernel(SYS_ioctl, number, kAnnounceCallCommand, &call); });
+}
+
+struct SplitPath {
+  const MountEntry* mount = nullptr;  ///< In which the path starts.
+  std::string_view parent;            ///< Empty, or ends with a slash.
+  const char* name = nullptr;
+};
+
+/// Returns nothing unless the path starts in a store and ends with a plain name.
+std::optional<SplitPath> split_store_path(int directory, const char* argument) {
+  const std::string_view path = read_path_argument(argument);
+  const size_t name_index = path.rfind('/') + 1;
+  const std::string_view name(path.begin() + name_index, path.end());
+  if (name.empty() || name == "." || name == ".." || name.size() > NAME_MAX) return std::nullopt;
+  SplitPath split = {.parent = {argument, name_index}, .name = argument + name_index};
+  if (path.starts_with('/')) {
+    split.mount = find_mount_of_path(path);
+  } else if (const std::optional<InodeIdentity> start = identify_store_file(directory)) {
+    split.mount = find_mount_of_device(start->device);
+  }
+  return split.mount != nullptr ? std::optional(split) : std::nullopt;
+}
+
+/// Runs `operation` in a scope, and converts its result to libc's convention.
+std::optional<int> run_operation(auto operation) {
+  if (!CallScope::is_available()) return std::nullopt;
+  int result = 0;
+  {
+    const CallScope scope;
+    result = operation();
+  }
+  if (result == kUseMount) return std::nullopt;
+  if (result < 0) errno = -result;
+  return std::max(result, -1);
+}
+
+/// Returns an O_PATH descriptor, or -1.
+FileDescriptor open_parent(int directory, std::string_view parent) {
+  std::array<char, PATH_MAX + 1> path;
+  *std::ranges::copy(parent, path.begin()).out = '\0';
+  return FileDescriptor(
+      std::max(call_kernel(SYS_openat, directory, parent.empty() ? "." : path.data(),
+                           O_PATH | O_DIRECTORY | O_CLOEXEC),
+               -1));
+}
+
+int unlink_in_parent(const SplitPath& path, int parent) {
+  struct statx status = {};
+  if (::statx(parent, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID, &status) !=
+      0)
+    return kUseMount;
+  const InodeIdentity identity = {makedev(status.stx_dev_major, status.stx_dev_minor),
+                                  status.stx_ino};
+  const bool is_announced = identity == allowed_directory &&
+                            identity.device == path.mount->device && !path.mount->is_read_only &&
+                            is_plain_mount(*path.mount, status);
+  const int announced =
+      is_announced
+          ? announce_call(*path.mount, {AnnouncedCall::Kind::kUnlink, identity.inode}, path.name)
+          : kUseMount;
+  if (announced == -EIO) return announced;
+  if (is_announced && announced != 0) state.unlinks.reset_count();
+  const int result = call_kernel(SYS_unlinkat, parent, path.name, 0);
+  allowed_directory = result == 0 ? identity : InodeIdentity();
+  if (announced != 0) return result;
+  if (result != 0) announce_call(*path.mount, {});
+  return 0;
+}
+
+}  // namespace
+
+std::optional<int> try_announced_create(int directory, const char* path, int flags, unsigned mode) {
+  if ((flags & (O_CREAT | O_PATH | O_DIRECTORY)) != O_CREAT) return std::nullopt;
+  const std::optional<SplitPath> split = split_store_path(directory, path);
+  if (!split || !state.creates.admit_call()) return std::nullopt;
+  return run_operation([&] {
+    const bool is_announced =
+        announce_call(*split->mount, {AnnouncedCall::Kind::kCreate}, split->name) == 0;
+    // With O_EXCL the call opens no existing file, such as a FIFO, on which it could block.
+    const int result =
+        is_announced ? call_kernel(SYS_openat, directory, path, flags | O_EXCL, mode) : kUseMount;
+    const std::optional<InodeIdentity> file =
+        result >= 0 ? identify_descriptor(result) : std::nullopt;
+    if (file && file->device == split->mount->device) return result;
+    if (is_announced) announce_call(*split->mount, {});
+    state.creates.reset_count();
+    // A repetition after EIO would wait for another timeout.
+    return result >= 0 || result == -EIO ? result : kUseMount;
+  });
+}
+
+std::optional<int> try_announced_unlink(int directory, const char* path) {
+  const std::optional<SplitPath> split = split_store_path(directory, path);
+  if (!split || !state.unlinks.admit_call()) return std::nullopt;
+  return run_operation([&] {
+    // Both steps must use one directory, whatever happens to its path.
+    const FileDescriptor parent = open_parent(directory, split->parent);
+    return parent ? unlink_in_parent(*split, parent.get()) : kUseMount;
+  });
+}
+
+}  // namespace mayfly::client

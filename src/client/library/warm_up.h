@@ -1,0 +1,26 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace mayfly::client {
+
+/// Leaves the first calls of a kind to the kernel alone, since small tools would spend more on
+/// setting a fast path up than it saves. MAYFLY_FAST_PATHS, "always" or "never", overrides that.
+/// Needs no `CallScope`.
+class WarmUp {
+ public:
+  explicit constexpr WarmUp(uint32_t call_count) : call_count_(call_count) {}
+
+  /// Counts a call, and returns whether it may use the fast path.
+  bool admit_call();
+
+  /// Begins again, as after an attempt that was of no use.
+  void reset_count() { counted_call_count_ = 0; }
+
+ private:
+  const uint32_t call_count_;
+  std::atomic<uint32_t> counted_call_count_ = 0;
+};
+
+}  // namespace mayfly::client

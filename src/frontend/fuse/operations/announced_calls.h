@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/fuse/inspection/caller.h"
+#include "metadata/protocol/attributes.h"
+#include "metadata/protocol/records.h"
+
+namespace mayfly {
+
+/// Keeps the `AnnouncedCall` of each thread, whose requests then need no other node while the
+/// kernel holds the lock of their directory. See journal/directory-locks.md. Methods run on the
+/// executor.
+class AnnouncedCalls {
+ public:
+  struct Removal {
+    EntryName name;
+    Attributes file;  ///< From before the removal.
+    /// Another thread has looked the name up, as it does before it creates it again.
+    bool is_contended = false;
+  };
+
+  /// `may_be_cached` is `DirectoryNodes::may_have_entry`. Without it, no lookup is skipped.
+  void set_entry_filter(std::function<bool(const EntryName&)> may_be_cached) {
+    may_be_cached_ = std::move(may_be_cached);
+  }
+
+  /// An announcement lasts at most as long as the directory `handle` through which it was made.
+  void add_create(pid_t thread, uint64_t handle, std::string name);
+  void add_removal(pid_t thread, uint64_t handle, Removal removal);
+  void remove_call(pid_t thread) { calls_.erase(thread); }
+  void remove_handle(uint64_t handle);
+
+  /// Records a lookup. Returns whether it may answer ENOENT, which the CREATE then verifies.
+  bool skips_lookup(pid_t thread, const EntryName& name);
+
+  const Removal* find_removal(pid_t thread) const;
+
+ private:
+  struct Call {
+    uint64_t handle = 0;
+    std::string created_name;
+    std::optional<Removal> removal;
+  };
+
+  std::function<bool(const EntryName&)> may_be_cached_;
+  absl::flat_hash_map<pid_t, Call> calls_;
+};
+
+}  // namespace mayfly
