@@ -27,7 +27,8 @@ bool is_dropping_pages(const MetadataShard& shard, NodeId node) {
 std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, const Inode& inode,
                                      MountAction action) {
   const NodeContext& context = shard.get_context();
-  Users nodes = list_reading_writers(inode);
+  // The kernel's size also concerns a write-only descriptor: it resolves a lock from SEEK_END.
+  Users nodes = action == MountAction::kApplyChanges ? inode.writers : list_reading_writers(inode);
   if (action != MountAction::kWriteBack) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
     if (!is_bug_planted("granted_reader_not_updated")) {

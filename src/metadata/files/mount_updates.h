@@ -1,7 +1,7 @@
 #pragma once
 
 // The kernel uses and changes its cached pages without a request, so the primary has the mounts of
-// the nodes that can read a file update them. That takes no latch, and concurrent requests share
+// the nodes that have a file open update them. That takes no latch, and concurrent requests share
 // one round of calls.
 //
 // A sync calls a mount only if that may have a page in a changed range, or has not been told of the
@@ -34,7 +34,7 @@ struct UpdateMount {
   LeaseId lease;  ///< See `EndDeferral`.
 };
 
-/// Returns whether a member other than the sender may have a descriptor that can read `file`.
+/// Returns whether a member other than the sender may have `file` open.
 bool is_open_elsewhere(MetadataOperation operation, FileId file, const Inode& inode);
 
 Task<Status> serve_request(MetadataOperation operation, const UpdateMounts& request);

@@ -227,7 +227,7 @@ struct AddWriter {
   /// inode of. From now until its registration ends, other nodes' appends have it polled.
   bool needs_polling = false;
   SyncReport sync;
-  /// No writable handle of the sender can read or map the file, so its mount needs no updates.
+  /// No writable handle of the sender can read or map the file, so its mount has no pages.
   bool is_write_only = false;
 };
 

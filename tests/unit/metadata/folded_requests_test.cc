@@ -180,30 +180,38 @@ TEST(TruncatingOpenTest, IsNotRepeatedAfterAFailover) {
   EXPECT_EQ(cluster.observer.load_file(file.name).get(), "x");
 }
 
-TEST(WriteOnlyWriterTest, ItsMountIsUpdatedOnlyOnceItCanRead) {
+TEST(WriteOnlyWriterTest, ItsMountIsAskedForWritebacksOnlyOnceItCanMap) {
   constexpr OpenOptions kWriteOnly{.is_writable = true, .required_access = W_OK};
-  const auto count_updates = [&](std::optional<OpenOptions> second_open, bool is_creator) {
+  const auto count_updates = [&](OpenOptions second_open, bool is_creator) {
     WriterCluster cluster;
     const EntryName name = cluster.make_name();
     if (!is_creator) cluster.observer.store_file(name, "").get();
     cluster.client.create_file(name, kWriteOnly).get();
     const FileId file = cluster.observer.look_up(name).get().id;
-    if (second_open) cluster.client.with_process(1).open_file(file, *second_open).get();
-    const FileHandle handle = cluster.observer.open_file(file, kWriteOnly).get();
-    cluster.observer.write_file(handle, 0, "x").get();
-    cluster.observer.call(&FileSystem::sync_file, handle).get();
+    cluster.client.open_file(file, second_open).get();
     cluster.take_requests();
-    cluster.observer.call(&FileSystem::update_mounts, file, MountAction::kApplyChanges).get();
+    cluster.observer.call(&FileSystem::update_mounts, file, MountAction::kWriteBack).get();
     return count_requests<UpdateMount>(cluster.take_requests());
   };
   for (const bool is_creator : {false, true}) {
-    EXPECT_EQ(count_updates(std::nullopt, is_creator), 0);
     EXPECT_EQ(count_updates(kWriteOnly, is_creator), 0);
-    EXPECT_EQ(count_updates(OpenOptions(), is_creator), 1);
     EXPECT_EQ(count_updates(kWritable, is_creator), 1);
     EXPECT_EQ(run_with_bug("read_access_not_registered",
                            [&] { return count_updates(kWritable, is_creator); }),
               0);
+  }
+}
+
+TEST(WriteOnlyWriterTest, SearchForReadersCallsNoWriter) {
+  for (const int access : {W_OK, R_OK | W_OK}) {
+    WriterCluster cluster;
+    const TestFile file = cluster.add_file();
+    cluster.client.open_file(file.id, {.is_writable = true, .required_access = access}).get();
+    cluster.take_requests();
+    EXPECT_EQ(cluster.observer.call(&FileSystem::update_mounts, file.id, MountAction::kFindReaders)
+                  .get_code(),
+              access == W_OK ? 0 : EBUSY);
+    EXPECT_EQ(count_requests<UpdateMount>(cluster.take_requests()), 0);
   }
 }
 
