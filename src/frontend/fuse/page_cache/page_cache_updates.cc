@@ -312,10 +312,12 @@ Task<> PageCache::prepare_forced_reply(Attributes& attributes, bool is_truncate)
   if (!cached) co_return;
   mapped_pages_.get_written_pages().record_truncation(
       {attributes.id, attributes.size, kMaxFileSize});
+  cached->is_quiescent = false;
+  // The inode of a closed file adopts the next LOOKUP, which would erase the mark.
+  if (cached->handles.empty()) co_return;
   // `stat` reports the ctime of its own GETATTR, never this one.
   attributes.ctime_ns += static_cast<int64_t>(1 + ++serial_ % 1000);
   cached->forced_reply = {attributes.ctime_ns, deadline};
-  cached->is_quiescent = false;
 }
 
 Task<Status> PageCache::invalidate_range(FileRange range) {
