@@ -54,12 +54,13 @@ With 16 processes on each node the strided reads took as long as before (1.1 s, 
 - Any hit earned credit. In a directory of 30 files a random read usually falls into the window, and there were more wrong predictions
   than reads. Now only a hit near the window's start earns, and a sequence ends after a few unpredicted files.
 - The table of successors was updated before the node's predictor consulted it, so every three reads "repeated an earlier pass". The credit hid
-  that: the Zipf suite wasted exactly its allowance of 6%, and a reconstruction counted more hits than reads.
+  that: the Zipf suite wasted exactly its allowance, one prediction for 16 reads. Now it wastes one for 31.
 - With a credit that could not become negative, a reader behind a writer looked up 28% of the files too early.
 
 ## Not done
 
 - Nodes of up to 512 MiB have no readahead memory, and do not prefetch.
 - `ImportPrefetcher` stays for its guess after a single read. `Prefetcher` demands the import of what it predicts; that gain was not timed.
+- FUSE names threads and the log names processes, so the faults of a thread are predicted apart from its reads.
 - Strides within one file are not merged between processes, and page faults, whose offsets are rounded, form no stride.
 - A directory's index has only its first names, one for each 8 KiB of the block table, up to 65,536.
