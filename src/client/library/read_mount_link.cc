@@ -3,7 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "client/protocol/read_names.h"
+#include "frontend/fuse/mount/read_names.h"
 #include "fs/api/posix_attributes.h"
 
 namespace mayfly::client {

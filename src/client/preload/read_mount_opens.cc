@@ -7,7 +7,7 @@
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 #include "client/preload/mapping_calls.h"
-#include "client/protocol/read_names.h"
+#include "frontend/fuse/mount/read_names.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
 namespace mayfly::preload {

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "client/protocol/read_names.h"
 #include "frontend/fuse/mount/kernel_attributes.h"
 #include "frontend/fuse/mount/message.h"
+#include "frontend/fuse/mount/read_names.h"
 
 namespace mayfly {
 namespace {

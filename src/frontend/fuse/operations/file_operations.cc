@@ -3,7 +3,7 @@
 #include <fcntl.h>
 
 #include "base/kernel_version.h"
-#include "client/protocol/read_names.h"
+#include "frontend/fuse/mount/read_names.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 #include "frontend/fuse/operations/allocation_mode.h"
 #include "frontend/fuse/operations/read_destination.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/protocol/read_names.h"
+#include "frontend/fuse/mount/read_names.h"
 #include "frontend/fuse/mount/task_timeout.h"
 #include "fs/api/client_memory.h"
 #include "fs/cache/file_cache.h"

@@ -1,6 +1,6 @@
 #include "frontend/fuse/read_mount/read_operations.h"
 
-#include "client/protocol/read_names.h"
+#include "frontend/fuse/mount/read_names.h"
 
 namespace mayfly {
 namespace {
