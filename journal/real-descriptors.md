@@ -1,6 +1,6 @@
 # Real descriptors, and shared memory only for reads
 
-This replaces the design of [preload-descriptors.md](preload-descriptors.md).
+This replaces the design of [preload-descriptors.md](preload-descriptors.md). [Paths](mirrored-paths.md) have since returned to the mirror.
 
 ## Problem
 

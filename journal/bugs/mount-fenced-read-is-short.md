@@ -9,6 +9,7 @@ State: fixed
 - **Fix:** `HiddenReadErrors` keeps the error on the handle until that offset is read or `close` returns it. That first fix
   still misled a program that ignores `close`, even with the preload library if the read used FUSE. The library and the C API now
   ask for the error (`kTakeReadErrorCommand`) after a short count that does not end at the kernel's size, and return it.
+  The read mount, which gets no FLUSH, answers it with any earlier failure of that inode.
   [Other programs still get the count.](mount-plain-read-hides-error.md)
 - **Test:** `tests/cluster/faults/test_short_reads.py`; `HiddenReadErrorsTest`.
 - **Cost:** one hash table update for each direct READ. A preloaded short `read` of a pipe or socket costs an `lseek`, and

@@ -15,7 +15,6 @@ struct MountedFile {
   uint64_t handle = 0;  ///< 0 with O_WRONLY, and on the read mount.
   int flags = 0;        ///< Of F_GETFL.
   bool is_on_read_mount = false;
-  FileOwner owner;  ///< Only on the read mount.
 };
 
 /// Returns nothing for any other descriptor. It waits for the mount, so avoid a `CallScope`. It

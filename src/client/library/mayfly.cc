@@ -13,6 +13,7 @@
 #include "client/library/kernel_reads.h"
 #include "client/library/path_resolver.h"
 #include "client/library/rename.h"
+#include "client/protocol/read_names.h"
 #include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
@@ -24,8 +25,8 @@ namespace client = mayfly::client;
 struct mayfly_file {
   const pid_t process = ::getpid();
   FileDescriptor descriptor;
-  std::optional<client::File> shared;  ///< Set for a regular file of a store, as is `writer`.
-  std::optional<client::FileWriter> writer;
+  std::optional<client::File> shared;        ///< Set for a regular file of a store.
+  std::optional<client::FileWriter> writer;  ///< Likewise, except on the read mount.
   LIST_ENTRY(mayfly_file) hook = {};
 };
 
@@ -68,6 +69,43 @@ void free_file(mayfly_file* file) {
   errno = saved_errno;
 }
 
+/// Sets the descriptor of `opened`, and `shared` if that is on the read mount.
+int open_descriptor(const char* path, int flags, mode_t mode, mayfly_file& opened) {
+  int descriptor = -1;
+  const auto file = client::is_plain_read(flags)
+                        ? client::resolve_path(AT_FDCWD, client::read_path_argument(path),
+                                               mayfly::ipc::ResolvePurpose::kReading)
+                        : std::nullopt;
+  if (file && file->error != 0) return -file->error;
+  if (const auto mounted = file ? open_on_read_mount(*file, flags, descriptor) : std::nullopt) {
+    opened.shared.emplace(*mounted);
+  } else {
+    // The descriptor is never mapped.
+    if (mayfly::accepts_direct_open_flag(flags)) flags |= mayfly::kDirectOpenFlag;
+    descriptor = call_kernel(
+        [&] { return static_cast<int>(TEMP_FAILURE_RETRY(::open(path, flags, mode))); });
+    if (descriptor < 0) return descriptor;
+  }
+  opened.descriptor.reset(descriptor);
+  return 0;
+}
+
+void attach_shared_memory(mayfly_file& file) {
+  if (file.shared) return;
+  if (const auto mounted = client::find_mounted_file(file.descriptor.get())) {
+    file.shared.emplace(*mounted);
+    file.writer.emplace(*mounted);
+  }
+}
+
+/// Returns the mount of `file` if its descriptor is on that mount's read mount.
+const client::MountEntry* find_redirected_mount(const mayfly_file* file) {
+  return get_descriptor(file) >= 0 && file->shared &&
+                 file->shared->get_description().is_on_read_mount
+             ? client::find_mount_of_device(file->shared->get_identity().device)
+             : nullptr;
+}
+
 /// Returns the device of the Mayfly mount that has `path` or its nearest existing ancestor.
 std::optional<dev_t> find_store_device(std::string_view path) {
   std::array<char, PATH_MAX> prefix = {};
@@ -92,22 +130,14 @@ int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file) {
   void* const memory = std::malloc(sizeof(mayfly_file));
   if (memory == nullptr) return -ENOMEM;
   mayfly_file& opened = *new (memory) mayfly_file;
-  // The descriptor is never mapped.
-  if (mayfly::accepts_direct_open_flag(flags)) flags |= mayfly::kDirectOpenFlag;
-  const int descriptor = call_kernel(
-      [&] { return static_cast<int>(TEMP_FAILURE_RETRY(::open(path, flags | O_CLOEXEC, mode))); });
-  if (descriptor < 0) {
+  if (const int error = open_descriptor(path, flags | O_CLOEXEC, mode, opened); error < 0) {
     free_file(&opened);
-    return descriptor;
+    return error;
   }
-  opened.descriptor.reset(descriptor);
   lock_open_files();
   LIST_INSERT_HEAD(&open_files, &opened, hook);
   unlock_open_files();
-  if (const auto mounted = client::find_mounted_file(descriptor)) {
-    opened.shared.emplace(*mounted);
-    opened.writer.emplace(*mounted);
-  }
+  attach_shared_memory(opened);
   *file = &opened;
   return 0;
 }
@@ -152,7 +182,15 @@ int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int6
 }
 
 int mayfly_fsync(mayfly_file* file) {
-  return call_kernel([&] { return ::fsync(get_descriptor(file)); });
+  const client::MountEntry* const mount = find_redirected_mount(file);
+  if (mount == nullptr) return call_kernel([&] { return ::fsync(get_descriptor(file)); });
+  // Only the main mount syncs the node's later writers.
+  const client::Connection* const connection = client::connect_to_mount(*mount);
+  if (connection == nullptr) return -ENOTCONN;
+  const FileDescriptor descriptor(connection->get_read_mount().open_on_main_mount(
+      mayfly::decode_inode_number(file->shared->get_identity().inode),
+      mayfly::ipc::kMappingOpenFlags | O_CLOEXEC));
+  return descriptor ? call_kernel([&] { return ::fsync(descriptor.get()); }) : -EIO;
 }
 
 int mayfly_ftruncate(mayfly_file* file, int64_t size) {
@@ -163,7 +201,15 @@ int mayfly_ftruncate(mayfly_file* file, int64_t size) {
 
 int mayfly_fstat(mayfly_file* file, struct stat* status) {
   if (status == nullptr) return -EFAULT;
-  return call_kernel([&] { return ::fstat(get_descriptor(file), status); });
+  const int descriptor = get_descriptor(file);
+  if (const auto resolved = client::resolve_open_file(descriptor)) {
+    *status = resolved->get_status();
+    return 0;
+  }
+  const int result = call_kernel([&] { return ::fstat(descriptor, status); });
+  if (const auto* mount = find_redirected_mount(file); mount && result == 0)
+    status->st_dev = mount->device;
+  return result;
 }
 
 int mayfly_stat(const char* path, struct stat* status) {

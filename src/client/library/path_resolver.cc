@@ -1,6 +1,7 @@
 #include "client/library/path_resolver.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <cstring>
@@ -85,8 +86,8 @@ bool walk_path(Position start, ResolvePurpose purpose, ResolvedFile& file) {
 /// Has the arguments of `fstatat`, and sends no request. The kernel thereby checks the caller's
 /// root, its way to the mount and its right to use it.
 bool get_cached_status(int directory, const char* path, struct statx& status) {
-  return ::statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
-                 STATX_TYPE | STATX_INO | STATX_UID | STATX_GID | STATX_MNT_ID, &status) == 0;
+  return ::syscall(SYS_statx, directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
+                   STATX_TYPE | STATX_INO | STATX_UID | STATX_GID | STATX_MNT_ID, &status) == 0;
 }
 
 std::optional<ResolvedFile> resolve_store_path(int directory, std::string_view path,
@@ -121,15 +122,37 @@ struct stat ResolvedFile::get_status() const {
   return status;
 }
 
-std::optional<ResolvedFile> resolve_open_file(const MountedFile& file) {
-  const MountEntry* const mount = find_mount_of_device(file.identity.device);
-  Connection* const connection =
-      file.is_on_read_mount && mount ? connect_to_mount(*mount) : nullptr;
+std::optional<ResolvedFile> resolve_open_file(int descriptor) {
+  if (!has_read_mounts()) return std::nullopt;
+  const int saved_errno = errno;
+  struct statx status = {};
+  const bool is_open = get_cached_status(descriptor, "", status);
+  errno = saved_errno;
+  const dev_t device = makedev(status.stx_dev_major, status.stx_dev_minor);
+  if (!is_open || !is_read_mount_device(device) || !CallScope::is_available()) return std::nullopt;
+  const MountEntry* const mount = find_mount_of_device(device);
+  Connection* const connection = connect_to_mount(*mount);
   if (connection == nullptr) return std::nullopt;
-  const auto attributes =
-      connection->get_mirror().find_attributes(decode_inode_number(file.identity.inode));
-  if (!attributes) return std::nullopt;
-  return ResolvedFile{0, *attributes, file.owner, mount, connection};
+  const auto file = connection->get_mirror().find_attributes(decode_inode_number(status.stx_ino));
+  if (!file) return std::nullopt;
+  return ResolvedFile{0, *file, {status.stx_uid, status.stx_gid}, mount, connection};
+}
+
+std::optional<MountedFile> open_on_read_mount(const ResolvedFile& file, int flags,
+                                              int& descriptor) {
+  // Programs lock empty files far more often than they read them.
+  const ipc::AttributeEntry& attributes = file.attributes;
+  if (attributes.type != FileType::kRegular || attributes.size == 0 ||
+      attributes.has_record_locks || !file.is_access_granted(R_OK)) {
+    return std::nullopt;
+  }
+  const ReadMountLink& read_mount = file.connection->get_read_mount();
+  descriptor = read_mount.open_file(attributes.file, attributes.version, flags);
+  if (descriptor < 0) return std::nullopt;
+  return MountedFile{
+      .identity = {read_mount.get_device(), get_inode_number(attributes.file), S_IFREG},
+      .flags = flags,
+      .is_on_read_mount = true};
 }
 
 void restart_path_count() { warm_up.reset_count(); }

@@ -37,7 +37,17 @@ std::optional<ResolvedFile> resolve_path(int directory, std::string_view path,
                                          ipc::ResolvePurpose purpose);
 
 /// Returns the mirror's attributes of the file that a descriptor of the read mount has open.
-std::optional<ResolvedFile> resolve_open_file(const MountedFile& file);
+std::optional<ResolvedFile> resolve_open_file(int descriptor);
+
+/// Returns whether an open with `flags` may use the read mount. Any other flag changes what the
+/// open does, or needs the main mount.
+constexpr bool is_plain_read(int flags) {
+  return (flags & ~(O_CLOEXEC | O_LARGEFILE | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK)) == O_RDONLY;
+}
+
+/// Opens `file`, which was resolved for reading, and sets `descriptor`. Returns nothing if the
+/// caller must use the main mount.
+std::optional<MountedFile> open_on_read_mount(const ResolvedFile& file, int flags, int& descriptor);
 
 /// Leaves the next paths to the kernel again. Call it when the process starts another, which shares
 /// its descriptors: those of a shell should be on the main mount.

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <bit>
 #include <cerrno>
 #include <cstdint>
@@ -33,10 +34,14 @@ bool populate_pages(const void* address, size_t length, int advice) {
   const int saved_errno = errno;
   const auto begin = std::bit_cast<uintptr_t>(address);
   const size_t page_offset = begin % ::getpagesize();
+  static constinit std::atomic<bool> lacks_advice = false;
+  bool may_be_valid = !lacks_advice && ::madvise(std::bit_cast<void*>(begin - page_offset),
+                                                 page_offset + length, advice) == 0;
   // With a length of 0, `madvise` fails only if the kernel does not know `advice`.
-  const bool may_be_valid =
-      ::madvise(std::bit_cast<void*>(begin - page_offset), page_offset + length, advice) == 0 ||
-      (::madvise(nullptr, 0, advice) != 0 && probe_pages(begin, length, advice));
+  if (!may_be_valid && (lacks_advice || ::madvise(nullptr, 0, advice) != 0)) {
+    lacks_advice = true;
+    may_be_valid = probe_pages(begin, length, advice);
+  }
   errno = saved_errno;
   return may_be_valid;
 }

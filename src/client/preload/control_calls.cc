@@ -25,7 +25,7 @@ bool has_permanent_direct_open_flag(int descriptor) {
 
 /// Returns whether `descriptor` is known to be no terminal. The kernel would ask the daemon.
 bool refuse_terminal_call(int descriptor) {
-  if (!find_tracked_file(descriptor)) return false;
+  if (!is_tracked(descriptor) || !client::is_regular_store_file(descriptor)) return false;
   errno = ENOTTY;
   return true;
 }

@@ -85,21 +85,6 @@ void track_file(int descriptor, const client::MountedFile& file) {
   });
 }
 
-std::optional<client::MountedFile> find_tracked_file(int descriptor) {
-  std::optional<client::MountedFile> file;
-  run_in_scope(is_tracked(descriptor), [&] {
-    const std::shared_lock lock(entries[descriptor].file_mutex);
-    if (is_entry_current(descriptor)) file = entries[descriptor].file.get_description();
-  });
-  return file;
-}
-
-std::optional<client::ResolvedFile> resolve_descriptor(int descriptor) {
-  if (!client::has_read_mounts()) return std::nullopt;
-  const std::optional<client::MountedFile> file = find_tracked_file(descriptor);
-  return file ? client::resolve_open_file(*file) : std::nullopt;
-}
-
 void replace_unshared_descriptor(int descriptor,
                                  absl::FunctionRef<int(const client::MountedFile&)> open_file) {
   if (!is_tracked(descriptor)) return;
@@ -131,6 +116,14 @@ void remove_offset_user(int descriptor, uint64_t open_serial) {
     const std::lock_guard lock(entry.mutex);
     if (entry.open_serial == open_serial) --entry.offset_user_count;
   });
+}
+
+int64_t move_offset(int descriptor, int64_t offset, int whence) {
+  Entry& entry = entries[descriptor];
+  const std::lock_guard lock(entry.mutex);
+  if (entry.offset_user_count > 0) return kUseMount;
+  const int64_t result = ::lseek(descriptor, offset, whence);
+  return result < 0 ? -errno : result;
 }
 
 void prepare_inheritance() {

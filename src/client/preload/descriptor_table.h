@@ -24,12 +24,6 @@ void track_descriptor(int descriptor);
 bool is_trackable(int descriptor);
 void track_file(int descriptor, const client::MountedFile& file);
 
-/// Returns nothing unless `descriptor` is tracked.
-std::optional<client::MountedFile> find_tracked_file(int descriptor);
-
-/// Returns nothing unless `descriptor` is tracked on the read mount, and the mirror has its file.
-std::optional<client::ResolvedFile> resolve_descriptor(int descriptor);
-
 /// The library cannot transfer at the file offset and advance it in one step, as the kernel does.
 /// So it leaves that to the kernel while the offset has another user: a duplicate, another process,
 /// or a system call in progress. The result identifies the open file for `remove_offset_user`.
@@ -43,6 +37,10 @@ auto use_kernel_offset(int descriptor, auto system_call) {
   remove_offset_user(descriptor, open_serial);
   return result;
 }
+
+/// As `lseek`, for SEEK_SET and SEEK_CUR. Fails with `kUseMount` if the offset has another user.
+/// Needs a `CallScope`.
+int64_t move_offset(int descriptor, int64_t offset, int whence);
 
 /// Call it before another process may get the descriptors.
 void prepare_inheritance();

@@ -90,13 +90,17 @@ MAYFLY_ALIAS(preadv64v2, preadv2);
 MAYFLY_INTERPOSE(off_t, lseek, int descriptor, off_t offset, int whence) {
   // The kernel would ask the daemon for the size.
   const auto file =
-      whence == SEEK_END && offset <= 0 ? resolve_descriptor(descriptor) : std::nullopt;
+      whence == SEEK_END && offset <= 0 ? client::resolve_open_file(descriptor) : std::nullopt;
   if (const off_t end = file ? static_cast<off_t>(file->attributes.size) : -1;
       file && end + offset >= 0) {
     offset += end;
     whence = SEEK_SET;
   }
-  return use_kernel_offset(descriptor, [&] { return next_lseek(descriptor, offset, whence); });
+  const auto forward = [&] { return next_lseek(descriptor, offset, whence); };
+  if (whence == SEEK_CUR && offset == 0) return forward();
+  return run_or_forward((whence == SEEK_SET || whence == SEEK_CUR) && is_tracked(descriptor),
+                        [&] { return move_offset(descriptor, offset, whence); },
+                        [&] { return use_kernel_offset(descriptor, forward); });
 }
 MAYFLY_ALIAS(lseek64, lseek);
 

@@ -15,9 +15,6 @@ namespace {
 
 using client::InodeIdentity;
 
-/// Any other flag changes what an open does, or needs the main mount.
-constexpr int kPlainOpenFlags = O_CLOEXEC | O_LARGEFILE | O_NOCTTY | O_NOFOLLOW | O_NONBLOCK;
-
 /// Guards the moves. A move closes a descriptor of the file, which releases the process's record
 /// locks, so none may follow the first call that takes such a lock.
 constinit client::Mutex move_mutex;
@@ -25,12 +22,6 @@ constinit std::atomic<bool> uses_record_locks = false;
 
 [[gnu::constructor]] void register_fork_handler() {
   ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&move_mutex); });
-}
-
-/// Programs lock empty files far more often than they read them.
-bool is_eligible(const client::ResolvedFile& file) {
-  return file.attributes.type == FileType::kRegular && file.attributes.size > 0 &&
-         !file.attributes.has_record_locks && file.is_access_granted(R_OK);
 }
 
 int open_on_main_mount(const InodeIdentity& file, int flags) {
@@ -65,7 +56,7 @@ int call_on_main_mount(int descriptor, auto system_call) {
 }  // namespace
 
 std::optional<int> try_open_on_read_mount(int directory, const char* path, int flags) {
-  if ((flags & ~kPlainOpenFlags) != O_RDONLY || uses_record_locks) return std::nullopt;
+  if (!client::is_plain_read(flags) || uses_record_locks) return std::nullopt;
   const std::optional<client::ResolvedFile> file = client::resolve_path(
       directory, client::read_path_argument(path), ipc::ResolvePurpose::kReading);
   if (file && file->error != 0) {
@@ -73,20 +64,16 @@ std::optional<int> try_open_on_read_mount(int directory, const char* path, int f
     return -1;
   }
   // Another library's `mmap` would map the read mount.
-  if (!file || !is_eligible(*file) || !is_mmap_intercepted()) return std::nullopt;
+  if (!file || !is_mmap_intercepted()) return std::nullopt;
   ::pthread_testcancel();
-  const client::ReadMountLink& read_mount = file->connection->get_read_mount();
-  const int descriptor =
-      read_mount.open_file(file->attributes.file, file->attributes.version, flags);
-  if (descriptor < 0) return std::nullopt;
+  int descriptor = -1;
+  const std::optional<client::MountedFile> opened = open_on_read_mount(*file, flags, descriptor);
+  if (!opened) return std::nullopt;
   if (!is_trackable(descriptor)) {
     call_kernel(SYS_close, descriptor);
     return std::nullopt;
   }
-  track_file(descriptor, {.identity = {read_mount.get_device(), file->get_status().st_ino, S_IFREG},
-                          .flags = flags,
-                          .is_on_read_mount = true,
-                          .owner = file->owner});
+  track_file(descriptor, *opened);
   return descriptor;
 }
 

@@ -6,7 +6,6 @@
 
 #include "client/library/path_resolver.h"
 #include "client/library/user_memory.h"
-#include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 
 namespace mayfly::preload {
@@ -28,7 +27,7 @@ std::optional<ResolvedFile> resolve_file(const FileArguments& arguments, Resolve
   const std::string_view path = client::read_path_argument(arguments.path);
   if (path.empty() && path.data() != nullptr && *path.data() == '\0' &&
       (arguments.flags & AT_EMPTY_PATH) != 0) {
-    return resolve_descriptor(arguments.directory);
+    return client::resolve_open_file(arguments.directory);
   }
   const std::optional<ResolvedFile> file = client::resolve_path(arguments.directory, path, purpose);
   const bool must_follow = file && file->attributes.type == FileType::kSymlink &&
@@ -98,7 +97,7 @@ int query_status(const FileArguments& arguments, auto* output, auto forward) {
 
 int query_descriptor_status(int descriptor, struct stat* output, auto& next,
                             auto... next_arguments) {
-  return return_status(resolve_descriptor(descriptor), output, [&] {
+  return return_status(client::resolve_open_file(descriptor), output, [&] {
     return next.is_defined() ? next(next_arguments...) : call_kernel(SYS_fstat, descriptor, output);
   });
 }

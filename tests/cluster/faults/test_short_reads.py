@@ -11,6 +11,7 @@ import pytest
 from support.client import Client, read_file, write_file
 from support.expected_failures import require_success
 from support.posix import expect_errno
+from support.preload import FAST_PATH_PREFIX
 from support.system import PRELOAD_PREFIX, wait_until
 
 HEAD_SIZE = 4 << 20
@@ -76,8 +77,9 @@ def test_close_reports_a_read_that_a_revocation_has_cut_short(start_store, tmp_p
             holder.call(os.close, descriptor)
 
 
-def test_preloaded_read_fails_and_keeps_the_file_offset(start_store, tmp_path):
-    with revoke_during_read(start_store, tmp_path, PRELOAD_PREFIX) as (holder, descriptor, result):
+@pytest.mark.parametrize("prefix", [PRELOAD_PREFIX, FAST_PATH_PREFIX], ids=["main", "read_mount"])
+def test_preloaded_read_fails_and_keeps_the_file_offset(start_store, tmp_path, prefix):
+    with revoke_during_read(start_store, tmp_path, prefix) as (holder, descriptor, result):
         assert result == -errno.EIO
         assert holder.call(os.read, descriptor, 1) == b"x"
         holder.call(os.close, descriptor)

@@ -60,6 +60,35 @@ TEST_F(CApiTest, ThreadsReadWithoutTheKernel) {
   }
 }
 
+TEST_F(CApiTest, RepeatedOpenFollowsLaterChanges) {
+  store_file("file", "data");
+  mayfly_file* file = nullptr;
+  for (int index = 0; index < 100; ++index) {
+    mayfly_close(file);
+    ASSERT_EQ(mayfly_open("file", O_RDONLY, 0, &file), 0);
+  }
+  struct stat expected = {};
+  ASSERT_EQ(mayfly_stat("file", &expected), 0);
+  const auto expect_contents = [&](const std::string& contents) {
+    struct stat status = {};
+    ASSERT_EQ(mayfly_fstat(file, &status), 0);
+    EXPECT_EQ(std::tuple(status.st_dev, status.st_ino, status.st_size),
+              std::tuple(expected.st_dev, expected.st_ino, std::ssize(contents)));
+    std::string buffer(contents.size(), '.');
+    EXPECT_EQ(mayfly_pread(file, buffer.data(), buffer.size(), 0), std::ssize(contents));
+    EXPECT_EQ(buffer, contents);
+    EXPECT_EQ(mayfly_fsync(file), 0);
+    EXPECT_EQ(mayfly_pwrite(file, "x", 1, 0), -EBADF);
+  };
+  expect_contents("data");
+  store_file(peer_directory / "file", "longer data");
+  expect_contents("longer data");
+  std::filesystem::remove(peer_directory / "file");
+  expect_contents("longer data");
+  EXPECT_EQ(mayfly_close(file), 0);
+  EXPECT_EQ(mayfly_open("file", O_RDONLY, 0, &file), -ENOENT);
+}
+
 TEST_F(CApiTest, ObeysFileSizeLimit) {
   const pid_t child = start_child([] {
     mayfly_file* file = nullptr;

@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "frontend/fuse/mount/channel.h"
+#include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/session.h"
 #include "frontend/fuse/operations/lock_conversion.h"
 #include "frontend/fuse/read_mount/read_operations.h"
@@ -188,7 +189,12 @@ class ReadSession final : public ReadMount {
     // After ENOSYS the kernel sends no further OPEN or RELEASE. libfuse replies so to FLUSH.
     callbacks.open = [](fuse_req_t request, auto...) { ::fuse_reply_err(request, ENOSYS); };
     callbacks.opendir = [](fuse_req_t request, auto...) { ::fuse_reply_err(request, ENOTCONN); };
-    callbacks.ioctl = [](fuse_req_t request, auto...) { ::fuse_reply_err(request, ENOTTY); };
+    callbacks.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, auto...) {
+      if (command != kTakeReadErrorCommand) return FuseRequest(request).send_error(ENOTTY);
+      post_request(request, [=](ReadOperations& operations, FuseRequest&) {
+        return operations.get_read_error(node);
+      });
+    };
     callbacks.read = [](fuse_req_t request, fuse_ino_t node, size_t length, off_t offset,
                         fuse_file_info*) {
       post_request(request, [=](ReadOperations& operations, FuseRequest&) {

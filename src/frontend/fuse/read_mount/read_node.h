@@ -45,6 +45,7 @@ struct ReadNode {
   Attributes validated;  ///< The kernel has no page older than this state of the inode.
   uint64_t size;         ///< The kernel's size, or what a pending resize makes of it.
   bool has_pages = false;
+  bool has_failed_read = false;  ///< The kernel may have returned a short count instead.
   uint64_t short_read_count = 0;
   std::vector<ByteRange> pending_reads;
   std::unique_ptr<Changes> changes;  ///< If set, the kernel ignores the attributes in replies.

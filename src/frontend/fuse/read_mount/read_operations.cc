@@ -45,8 +45,16 @@ Task<Result<ReadReply>> ReadOperations::read_pages(uint64_t node_id, uint64_t of
                                                    uint64_t length) {
   if (co_await is_private_call()) co_return Error{EIO};
   CO_ASSIGN_OR_RETURN(const NodePointer node, get_node(node_id));
-  CO_ASSIGN_OR_RETURN(ReadResult data, co_await pages_.read_pages(node, offset, length));
-  co_return ReadReply{offset, std::move(data)};
+  Result<ReadResult> data = co_await pages_.read_pages(node, offset, length);
+  node->has_failed_read |= !data;
+  CO_RETURN_IF_ERROR(data);
+  co_return ReadReply{offset, *std::move(data)};
+}
+
+Task<Result<IoctlReply>> ReadOperations::get_read_error(uint64_t node_id) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, get_node(node_id));
+  if (node->has_failed_read) co_return Error{EIO};
+  co_return IoctlReply();
 }
 
 Task<Result<std::optional<FileLock>>> ReadOperations::test_lock(uint64_t node_id, FileLock lock) {

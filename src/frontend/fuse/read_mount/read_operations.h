@@ -23,6 +23,9 @@ class ReadOperations {
   /// `is_for_descriptor` is set for `read` and `lseek`.
   Task<Result<NodeReply>> get_attributes(uint64_t node_id, bool is_for_descriptor);
   Task<Result<ReadReply>> read_pages(uint64_t node_id, uint64_t offset, uint64_t length);
+
+  /// Serves `kTakeReadErrorCommand`. All descriptors share the pages, so the error stays.
+  Task<Result<IoctlReply>> get_read_error(uint64_t node_id);
   Task<Result<std::optional<FileLock>>> test_lock(uint64_t node_id, FileLock lock);
 
   /// Without a FLUSH or RELEASE, a lock lasts until its unlock or until the node's last descriptor
