@@ -53,3 +53,19 @@ Requests between nodes for a small file. `ReaderGrantsTest` and `FileFetchTest` 
 | Afterwards | 2 | 1 for each primary and half second |
 | An open after 2 s | 2, and 2 afterwards | 1 |
 | A header and a slab of 8 files on two nodes | 40 | 2 |
+
+`cat` of 200 small files that another of 8 nodes wrote, in no order and without the library, costs the primaries 226 requests
+instead of 578. The rest above 200 are the node's own shards.
+
+`mayfly-bench operations --suites small --small-files 300 --processes 8` without the library read 12,500 to 17,000 files a second,
+against 3,900 to 6,600 at `4576d21` (three alternating runs on a machine with a load of 70). That includes the prefetcher and all other
+changes since; the gain of this change by itself was not timed.
+
+A `stat` after a read brings the grant and the data too, since tifffile calls `lstat` before each `open`. Without that, such a
+first read took three round trips.
+
+## Sizes
+
+With the default `--memory` of a 384 GB node, the cache holds about a million files and the holder tables three million rows. But
+`--memory 2G` held about 10,000 files, so each pass over a larger input looked every file up again. Between 512 MiB and 12 GiB the
+tables now get up to 48 MiB, which takes at most 1.3% of the memory from the store. These sizes are computed, not measured.

@@ -36,6 +36,13 @@ uint64_t compute_block_cache_bytes(uint64_t memory_bytes) {
   return std::min(memory_bytes / 256 + excess_bytes / 8, memory_bytes / 64);
 }
 
+/// From 3 GiB on it holds the 36,000 files that a node of the main job opens again and again.
+uint64_t compute_metadata_cache_bytes(uint64_t memory_bytes) {
+  const uint64_t excess_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
+  const uint64_t min_bytes = std::min(memory_bytes / 256 + excess_bytes / 64, 48 * kMiB);
+  return std::clamp(std::max(memory_bytes / 256, min_bytes), kMiB, kGiB);
+}
+
 /// The checksums of the mapped pages take 0.23% of their size, and up to half of this part. So on
 /// large nodes they cover mappings of more than 80% of `memory_bytes`.
 uint64_t compute_mapped_page_bytes(uint64_t memory_bytes) {
@@ -70,7 +77,7 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .ipc_bytes = compute_ipc_bytes(memory_bytes),
                       .staging_bytes = pool_bytes,
                       .s3_bytes = std::clamp(memory_bytes / 512, 512 * kKiB, kMaxPoolBytes),
-                      .metadata_cache_bytes = std::clamp(memory_bytes / 256, kMiB, kGiB),
+                      .metadata_cache_bytes = compute_metadata_cache_bytes(memory_bytes),
                       .overhead_bytes = kProgramBytes + kRuntimeBytes + node_count * kBytesPerPeer +
                                         memory_bytes / 128};
   const uint64_t assigned_bytes = sum_buffer_pools(budget) + sum_untracked_bytes(budget);

@@ -5,8 +5,8 @@
 namespace mayfly {
 
 /// Estimates how many leading bytes of a file an application will read after its lookup, so that
-/// the lookup can bring them. The kernel's lookups do not show whether an open will follow, so they
-/// bring data only shortly after a read.
+/// the lookup can bring them. A `stat` and the kernel's lookups do not show whether an open will
+/// follow, so they bring data only shortly after a read.
 class FirstReadEstimate {
  public:
   /// Records a read at offset 0. Of a file above `kMaxBytes`, only a header is expected.

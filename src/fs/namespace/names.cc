@@ -75,11 +75,13 @@ Task<Status> send_look_up(Client& client, const EntryName& name, LookUpContents*
 /// Looks up a name that is not cached, and brings what a following open and read would need.
 Task<Result<FileRef>> look_up_before_open(Client& client, const EntryName& name,
                                           LookUpPurpose purpose, RequestScope scope) {
-  LookUpContents contents{.is_for_reader = (co_await CurrentProcess()).get_session_id != nullptr};
-  if (purpose == LookUpPurpose::kReading ||
-      (contents.is_for_reader && client.first_reads.take_lookup())) {
-    contents.ranges = {{0, client.first_reads.get_byte_count()}};
-  }
+  const bool is_application = (co_await CurrentProcess()).get_session_id != nullptr;
+  // Many readers call `lstat` before each `open`.
+  const bool expects_read =
+      purpose == LookUpPurpose::kReading || (is_application && client.first_reads.take_lookup());
+  LookUpContents contents{.is_for_reader = is_application &&
+                                           (expects_read || purpose == LookUpPurpose::kOpening)};
+  if (expects_read) contents.ranges = {{0, client.first_reads.get_byte_count()}};
   CO_ASSIGN_OR_RETURN(FileRef file,
                       co_await look_up_with_contents(client, name, purpose, &contents, scope));
   if (!contents.blocks.empty() && contents.blocks.front() &&
@@ -143,8 +145,7 @@ Task<Status> begin_creation(Client& client, const EntryName& name, EntryConditio
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope) {
   client.attribute_readahead.record_lookup(name);
-  if (purpose != LookUpPurpose::kAttributes && !client.cache.find_name(name))
-    return look_up_before_open(client, name, purpose, scope);
+  if (!client.cache.find_name(name)) return look_up_before_open(client, name, purpose, scope);
   return look_up_with_contents(client, name, purpose, nullptr, scope);
 }
 

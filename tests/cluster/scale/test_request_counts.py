@@ -26,6 +26,17 @@ def test_hot_file_costs_no_request_for_each_process(start_store):
     assert request_count <= 16
 
 
+def test_first_read_of_a_small_file_costs_little_more_than_its_lookup(start_store):
+    store = start_store(8)
+    names = [str(index * 7919 % 1009) for index in range(200)]
+    for name in names:
+        (store.mounts[0] / name).write_text(name)
+    output, request_count = count_requests(store, f"cat {' '.join(names)}")
+    assert output.decode() == "".join(names)
+    # The node lists itself as a user of the files of its own shards, which are about an eighth.
+    assert request_count <= 1.5 * len(names)
+
+
 def test_find_and_rm_visit_only_the_shards_of_small_directories(start_store):
     store = start_store()
     directory_count = 20

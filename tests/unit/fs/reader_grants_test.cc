@@ -84,6 +84,18 @@ TEST(ReaderGrantsTest, LookupOfTheKernelBringsDataOnlyAfterARead) {
   }
 }
 
+TEST(ReaderGrantsTest, StatPreparesAnOpenOnlyAfterARead) {
+  ReaderCluster cluster;
+  const TestFile second = cluster.add_file();
+  cluster.run_for(2s);
+  cluster.take_requests();
+  for (const auto& [file, expected_count] : {std::pair(cluster.file, 3), std::pair(second, 1)}) {
+    cluster.process.look_up(file.name).get();
+    EXPECT_EQ(cluster.process.read_file(cluster.open_file(file)).get(), "data");
+    EXPECT_EQ(cluster.take_requests().size(), expected_count);
+  }
+}
+
 TEST(ReaderGrantsTest, OneMessageReleasesTheGrantsOfAllShardsOfANode) {
   ReaderCluster cluster;
   const std::vector files = {cluster.file, cluster.add_file("", {kPrimary, kSpare}),
