@@ -149,6 +149,15 @@ def test_read_shows_the_stores_of_a_local_mapping(read_mount, paths):
             assert os.pread(reader, 10, 0) == contents
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mounts share no pages")
+def test_mapping_shows_the_stores_of_a_local_mapping(read_mount, paths):
+    with map_file(read_mount.wait_for_path(paths[0].name), mmap.ACCESS_READ) as reader:
+        with map_file(paths[0]) as writer:
+            old_contents = reader[:]
+            writer[:] = b"new"
+            assert (old_contents, reader[:]) == (b"old", b"new")
+
+
 @pytest.mark.parametrize("rank", [0, 1], ids=["local", "remote"])
 def test_mapping_follows_a_later_writers_close(read_mount, paths, rank):
     write_file(paths[2], bytes(mmap.PAGESIZE - 3), "ab")
