@@ -13,8 +13,8 @@
 #include "client/library/kernel_reads.h"
 #include "client/library/path_resolver.h"
 #include "client/library/rename.h"
-#include "client/protocol/read_names.h"
 #include "frontend/fuse/mount/client_interface.h"
+#include "frontend/fuse/mount/read_names.h"
 #include "frontend/fuse/mount/reopen_interface.h"
 
 using mayfly::FileDescriptor;
