@@ -18,6 +18,8 @@ The descriptor stays the kernel's. Only the data bypasses it, and a call still r
 | Long writes | Aligned pieces of up to 1 MiB. The next is copied while one is in flight | Several in flight: extending pieces are stored in order anyway, and one could follow a failed one |
 | Adjacent records of a node's processes | Extending writes are ordered for each handle | For each file: 64 ranks in rank order would form a chain as long as the lock's queue. Reasoned, and pinned by a test; not timed |
 
+A write whose thread is ended by a sibling's `execve` can still take effect in the new program, until that closes the descriptor or exits.
+
 ## inotify
 
 No system call raises `IN_MODIFY` without a request. The first idea was to wrap `inotify_add_watch` alone. An existing test showed

@@ -22,6 +22,8 @@ PAGE_CACHE_TESTS = {
     "page_cache/test_page_cache.py": ["the_kernels_size", "unsynced_stores",
                                       "set_after_the_store", "visible_after_munmap"],
     "page_cache/test_write_calls.py": ["invalid_buffer", "append_after_a_write"],
+    "preload/test_shared_memory_writes.py": ["size_for_an_append", "mapping_shows_an_extension"],
+    "preload/test_announced_calls.py": ["gets_each_event"],
     "page_cache/test_page_padding.py": ["beyond_the_cached_size"],
     "page_cache/test_page_records.py": ["scan_drops_no_mapped_page"],
     "lifecycle/test_lifecycle_mappings.py": ["killed_daemon"],

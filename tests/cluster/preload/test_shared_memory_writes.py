@@ -334,3 +334,40 @@ def test_writers_that_are_killed_at_any_time_change_nothing_afterwards(start_sto
         (store.mounts[1] / f"file{index}").write_bytes(b"retry")
     wait_until(lambda: count_sessions(store.get_node(0)["pid"]) == 0)
     assert {path.read_bytes() for path in store.mounts[2].iterdir()} == {b"retry"}
+
+
+def fill_store():
+    """Returns the sum of the counts, the file offset and the number of system calls that write."""
+    descriptor, data, total = open_writer(), b"x" * (3 * MIB + 5), 0
+    previous_count = count_kernel_writes()
+    with expect_errno(errno.ENOSPC):
+        while True:
+            total += os.write(descriptor, data)
+    return total, os.lseek(descriptor, 0, os.SEEK_CUR), count_kernel_writes() - previous_count
+
+
+def test_full_store_keeps_exactly_the_counted_bytes(start_store):
+    store = start_store(2, "--memory", "1G", "--disk", "0")
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        total, offset, kernel_write_count = client.call(fill_store)
+        assert (offset, (store.mounts[1] / "file").stat().st_size) == (total, total)
+    assert kernel_write_count == 0
+
+
+def write_sequence(descriptor, numbers):
+    """Returns the number of system calls that write."""
+    return sum(write_with_count(os.write, descriptor, b"%9999d\n" % number)[1]
+               for number in numbers)
+
+
+@pytest.mark.parametrize("options", [[], ["--write-behind"]], ids=["default", "write_behind"])
+def test_writes_survive_the_death_of_another_node(start_store, options):
+    store = start_store(3, *options)
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        descriptor = client.call(open_writer)
+        client.call(write_sequence, descriptor, range(1000))
+        client.start_call(write_sequence, descriptor, range(1000, 3000))
+        store.kill_node(1)
+        assert client.finish_call() == 0
+        client.call(os.close, descriptor)
+    assert list(map(int, (store.mounts[2] / "file").read_bytes().split())) == list(range(3000))
