@@ -75,7 +75,8 @@ Task<Result<ReadResult>> NodePages::read_pages(NodePointer node, uint64_t offset
 }
 
 Task<Result<Attributes>> NodePages::revalidate_node(NodePointer node, bool is_outdated) {
-  CO_RETURN_IF_ERROR(co_await page_cache_.write_back_file(node->file));
+  // A writeback takes the main mount's inode lock, whose holder may be waiting for this update.
+  if (!is_outdated) CO_RETURN_IF_ERROR(co_await page_cache_.write_back_file(node->file));
   if (!node->changes && !is_outdated) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await file_system_.measure_attributes(node->file));

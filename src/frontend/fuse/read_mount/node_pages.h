@@ -34,7 +34,8 @@ class NodePages {
   Task<Result<ReadResult>> read_pages(NodePointer node, uint64_t offset, uint64_t length);
 
   /// Returns the file's attributes once the kernel has their size and no older page. With
-  /// `is_outdated`, equal attributes do not show that the file is unchanged.
+  /// `is_outdated`, equal attributes do not show that the file is unchanged, and the stores into
+  /// this node's mappings are not written back first.
   Task<Result<Attributes>> revalidate_node(NodePointer node, bool is_outdated = false);
 
   /// Drops the pages without a request to another node.
