@@ -69,3 +69,8 @@ first read took three round trips.
 With the default `--memory` of a 384 GB node, the cache holds about a million files and the holder tables three million rows. But
 `--memory 2G` held about 10,000 files, so each pass over a larger input looked every file up again. Between 512 MiB and 12 GiB the
 tables now get up to 48 MiB, which takes at most 1.3% of the memory from the store. These sizes are computed, not measured.
+
+## Tests
+
+The general simulator rarely unlinks a file that an evicted reader has open: in 2,500 seeds it found one of five planted bugs of
+the grants. `OpenFilesSurviveAPauseAndACrashAtRandomTimes` draws only such schedules, and finds all five. It passed 1,500 seeds, and runs 40.

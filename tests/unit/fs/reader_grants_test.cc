@@ -1,5 +1,7 @@
 #include "metadata/files/reader_grants.h"
 
+#include <random>
+
 #include "file_system_fixture.h"
 #include "metadata/files/mount_updates.h"
 #include "metadata/files/users.h"
@@ -221,6 +223,68 @@ TEST(ReaderGrantsTest, GrantThatAReleaseHasOvertakenIsVoid) {
   };
   EXPECT_TRUE(run_scenario());
   EXPECT_FALSE(run_with_bug("released_reader_grant_used", run_scenario));
+}
+
+/// `kClient` opens and closes files, and is paused at a random time before or after the crash of
+/// another node. All files are unlinked meanwhile. Returns whether the open ones are readable.
+bool do_open_files_survive_faults(uint32_t seed) {
+  std::minstd_rand random(seed);
+  ReaderCluster cluster;
+  std::vector<TestFile> files;
+  for (const NodeId primary : {kSpare, kPrimary, kPrimary, kBackup, kBackup, kClient})
+    files.push_back(cluster.add_file("data", {primary, kObserver}));
+  std::vector<FileHandle> handles;
+  const auto use_files = [&] {
+    for (size_t count = random() % 12; count > 0; --count) {
+      const TestFile& file = files[random() % files.size()];
+      handles.push_back(random() % 2 == 0 ? cluster.open_file(file)
+                                          : cluster.process.open_file(file.id).get());
+      std::swap(handles.back(), handles[random() % handles.size()]);
+      if (random() % 2 == 0) {
+        cluster.process.close_file(handles.back()).get();
+        handles.pop_back();
+      }
+      cluster.run_for(static_cast<int>(random() % 700) * 1ms);
+    }
+  };
+  const auto crash_node = [&] { cluster.crash_node(kPrimary, random() % 2 == 0); };
+  const bool is_crash_first = random() % 2 == 0;
+  use_files();
+  if (is_crash_first) {
+    crash_node();
+    use_files();
+  }
+  cluster.pause_node(kClient);
+  cluster.run_for(static_cast<int>(random() % 5000) * 1ms);
+  if (!is_crash_first) crash_node();
+  for (const TestFile& file : files) cluster.observer.unlink_file(file.name).get();
+  cluster.run_for(3s);
+  cluster.rejoin_node(kClient);
+  const bool are_readable = std::ranges::all_of(handles, [&](FileHandle handle) {
+    const auto read = cluster.process.read_file(handle);
+    return read.get_code() == 0 && read.get() == "data";
+  });
+  for (const FileHandle handle : handles) cluster.process.close_file(handle).get();
+  cluster.restart_node(kPrimary);
+  cluster.restore_protection();
+  cluster.run_for(5s);
+  for (const TestFile& file : files) EXPECT_TRUE(cluster.is_freed(file.id)) << "seed " << seed;
+  return are_readable;
+}
+
+TEST(ReaderGrantsTest, OpenFilesSurviveAPauseAndACrashAtRandomTimes) {
+  const auto find_failing_seed = []() -> std::optional<uint32_t> {
+    for (uint32_t seed = 1; seed <= 40; ++seed) {
+      if (!do_open_files_survive_faults(seed)) return seed;
+    }
+    return std::nullopt;
+  };
+  EXPECT_EQ(find_failing_seed(), std::nullopt);
+  for (const char* bug :
+       {"evicted_reader_not_listed", "lost_reader_grants_ignored", "reported_readers_not_listed",
+        "reader_grant_within_domain", "open_reader_grant_released"}) {
+    EXPECT_NE(run_with_bug(bug, find_failing_seed), std::nullopt) << bug;
+  }
 }
 
 TEST(ReaderGrantsTest, MountOfAReaderIsUpdated) {
