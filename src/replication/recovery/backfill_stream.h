@@ -19,7 +19,7 @@ class BackfillStream {
   struct Options {
     ShardStore& store;
     const ChangeSet* excluded = nullptr;  ///< It may grow meanwhile.
-    RangeReader reread_range;             ///< See `export_page`.
+    BlockReader reread_range;             ///< See `export_page`.
     NodeId node;
     CopyAddress copy;
     std::stop_token stop;

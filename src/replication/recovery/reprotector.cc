@@ -220,7 +220,7 @@ Task<Result<ExportChanges::Reply>> Reprotector::fetch_page(ShardId shard, CopyId
   co_return co_await context_.endpoint.call(source.node, request);
 }
 
-Task<Status> Reprotector::backfill_target(ShardStore& store, RangeReader reread_range, NodeId node,
+Task<Status> Reprotector::backfill_target(ShardStore& store, BlockReader reread_range, NodeId node,
                                           CopyAddress copy, std::stop_token stop) {
   BackfillStream stream(context_, window_, send_pacer_,
                         {.store = store,

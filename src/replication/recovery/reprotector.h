@@ -27,7 +27,7 @@ class Reprotector {
 
   /// Sends the contents of `store` to the target of a migration, or returns the first error. See
   /// `export_page` for `reread_range`.
-  Task<Status> backfill_target(ShardStore& store, RangeReader reread_range, NodeId node,
+  Task<Status> backfill_target(ShardStore& store, BlockReader reread_range, NodeId node,
                                CopyAddress copy, std::stop_token stop);
 
   /// Calls `store_page` for `request` at the pace of backfill, and returns the reply.

@@ -80,7 +80,7 @@ Mutation collect_page(const ShardStore& store, const ChangeSet* changes, const C
 
 /// A block that stays corrupt is exported as it is: its readers get EIO, and the rest of the shard
 /// still regains its second copy.
-Task<Status> load_blocks(ShardStore& store, DataUpdate& update, const RangeReader& reread_range,
+Task<Status> load_blocks(ShardStore& store, DataUpdate& update, const BlockReader& reread_range,
                          bool has_disk_priority) {
   const auto read_range = [&](int attempt) {
     if (attempt > 0 && reread_range) return reread_range(update.range);
@@ -128,7 +128,7 @@ bool skip_page(const ShardStore& store, const ChangeSet* excluded, ExportCursor&
 }
 
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
-                                   ExportCursor& cursor, RangeReader reread_range,
+                                   ExportCursor& cursor, BlockReader reread_range,
                                    ExportOptions options) {
   ExportCursor next = cursor;
   Mutation page = collect_page(store, changes, options.excluded, next);

@@ -27,14 +27,14 @@ struct ExportOptions {
   bool has_disk_priority = false;  ///< See `ShardStore::read_blocks_with_priority`.
 };
 
-using RangeReader = std::function<Task<Result<BlockList>>(FileRange)>;
+using BlockReader = std::function<Task<Result<BlockList>>(FileRange)>;
 
 /// Returns the page at `cursor` and advances `cursor`; an empty page is the end. With `changes`,
 /// it exports only those keys and ranges, absent records and holes included. After a disk error
 /// `cursor` is unchanged. `reread_range`, if set, repeats the reads of corrupt or unreadable
 /// ranges.
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
-                                   ExportCursor& cursor, RangeReader reread_range = {},
+                                   ExportCursor& cursor, BlockReader reread_range = {},
                                    ExportOptions options = {});
 
 /// Advances `cursor` over one page without reading its file data, and returns false at the end.
