@@ -34,6 +34,8 @@ A file that was never closed or synced has none: no checkpoint can rely on it, a
 
 ### Telling a continuation from a replacement
 
+This now applies only to the results that are not [restored](restored-results.md).
+
 One bit said that the creator had not used `O_TRUNC`. Failing all such files was rejected without a trial: `cp`, `mkstemp`,
 `MPI_File_open` and Fortran's `open` all set it, and a restart often repeats an output step. The inode now has a `FileOrigin`.
 A file is partial if earlier bytes would have survived on a persistent disk: it began with an append, or it is shorter than the

@@ -9,10 +9,12 @@
 #include "daemon/control_server.h"
 #include "daemon/node_checks.h"
 #include "daemon/store_access.h"
+#include "frontend/fuse/inspection/creating_call.h"
 #include "frontend/fuse/mount/server.h"
 #include "frontend/ipc/server.h"
 #include "frontend/s3/server.h"
 #include "fs/api/handle_charges.h"
+#include "fs/cache/file_cache.h"
 #include "fs/io/write_behind.h"
 #include "node/node.h"
 #include "runtime/tcp/tcp_transport.h"
@@ -191,7 +193,9 @@ class DataServer {
         .get_application_io_count = get_application_io_count,
         .io_timeout = options_.settings.io_timeout,
         .lease_gate = &*lease_gate_,
-        .has_write_behind = options_.settings.uses_write_behind});
+        .has_write_behind = options_.settings.uses_write_behind,
+        .is_creating_entry = is_creating_entry,
+        .peek_name = [this](FileId file) { return node_->get_file_cache().get_file(file)->name; }});
   }
 
   void send_to_supervisor(const DataProcessMessage& message) const {

@@ -1,6 +1,7 @@
 #include "fs/imports/import_control.h"
 
 #include "fs/imports/import_waits.h"
+#include "fs/namespace/directory_changes.h"
 #include "metadata/imports/importer.h"
 
 namespace mayfly {
@@ -8,6 +9,17 @@ namespace {
 
 RequestScope make_scope(Client& client, Duration timeout) {
   return {client.node.membership.get_lease_id(), client.shards.make_deadline(timeout), true};
+}
+
+Task<Result<FileId>> send_restoration(Client& client, const RestoreEntry& request,
+                                      RequestScope scope) {
+  const ShardId shard =
+      client.node.layout.get_entry_shard(request.name.directory, request.name.name);
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
+  Result<FileId> file = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(change), shard, file.get_code(), scope);
+  co_return file;
 }
 
 }  // namespace
@@ -33,6 +45,20 @@ Task<Result<FileId>> ImportControl::begin_import(BeginImport request, Duration t
   if (reply.unstored_source) co_return Error{reply.is_read_only ? EROFS : ENOSPC};
   if (!reply.has_arrived) co_return Error{kConflict};
   co_return kRootDirectory;
+}
+
+Task<Result<FileId>> ImportControl::restore_entry(RestoreEntry request, Duration timeout) {
+  CO_RETURN_IF_ERROR(
+      co_await wait_for_part(client_, {request.name.directory}, ImportAccess::kChange, timeout));
+  Result<FileId> file = co_await retry_operation(
+      client_.node, {client_.shards.make_deadline(timeout)},
+      std::bind_front(send_restoration, std::ref(client_), std::cref(request)));
+  if (file.get_code() < kOutcomeUnknown && file.get_code() != ETIMEDOUT) co_return file;
+  co_return Error{EIO, file.get_error().to_string()};
+}
+
+Task<Status> ImportControl::wait_for_data(FileId file, uint64_t size, Duration timeout) {
+  return wait_before_write(client_, file, 0, size, timeout);
 }
 
 Task<Result<ImportState>> ImportControl::query_state(Duration timeout) {

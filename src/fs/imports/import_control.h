@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/protocol/import_messages.h"
+#include "metadata/protocol/restore_messages.h"
 
 namespace mayfly {
 
@@ -30,6 +30,10 @@ class ImportControl {
 
   /// Fails with kConflict until applications may use the directory.
   Task<Result<FileId>> begin_import(BeginImport request, Duration timeout);
+
+  /// These two hide failover, and fail as the methods of `FileSystem` do.
+  Task<Result<FileId>> restore_entry(RestoreEntry request, Duration timeout);
+  Task<Status> wait_for_data(FileId file, uint64_t size, Duration timeout);
 
   Task<Result<ImportState>> query_state(Duration timeout);
   Task<Result<ListImportFailures::Reply>> list_failures(ShardId shard, ListImportFailures request,

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "metadata/namespace/entries.h"
 
 namespace mayfly {
 namespace {
@@ -19,7 +20,7 @@ Status submit_fenced_mutation(MetadataOperation operation, Mutation mutation) {
 
 /// Adds the entry `name`, and an inode with the attributes of `source`.
 FileId add_imported_entry(const MetadataShard& shard, Mutation& mutation, const EntryName& name,
-                          const SourceEntry& source) {
+                          const SourceEntry& source, const RestoreEntry* restoration = nullptr) {
   const NodeContext& context = shard.get_context();
   Inode inode{.type = source.type,
               .mode = source.mode & kModeMask,
@@ -30,6 +31,10 @@ FileId add_imported_entry(const MetadataShard& shard, Mutation& mutation, const 
   if (source.type == FileType::kDirectory) {
     inode.parent = name.directory;
     inode.birth_time_ns = inode.mtime_ns;
+  }
+  if (restoration != nullptr) {
+    inode.origin = restoration->origin;
+    inode.has_killed_synced_writer = inode.has_crashed_writer = restoration->has_dead_writer;
   }
   inode.chunk_limit =
       std::max(inode.chunk_limit, divide_rounding_up(inode.size, context.layout.chunk_size));
@@ -62,6 +67,23 @@ Result<FileId> add_destination(const MetadataShard& shard, Mutation& mutation,
   if (!entry) return add_imported_entry(shard, mutation, name, source);
   if (entry->type != FileType::kDirectory || !request.source_path.empty()) return Error{EEXIST};
   return entry->file;
+}
+
+/// Returns nothing if the source is missing or has another type.
+Task<Result<std::optional<SourceEntry>>> read_restored_entry(MetadataShard& shard,
+                                                             const RestoreEntry& request) {
+  const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
+  if (request.source_path.empty())
+    co_return SourceEntry{{.mtime_ns = now_ns}, FileType::kDirectory, kDestinationMode};
+  CO_ASSIGN_OR_RETURN(ImportSource* const source, shard.get_imports().get_importer().get_source());
+  Result<SourceEntry> entry =
+      co_await source->read_entry(request.source_path, request.filter, true);
+  if (entry ? entry->type != request.type
+            : entry.get_code() == ENOENT || entry.get_code() == ENOTSUP)
+    co_return std::nullopt;
+  CO_RETURN_IF_ERROR(entry);
+  if (entry->type == FileType::kDirectory) entry->file.path.clear();
+  co_return *std::move(entry);
 }
 
 Task<Status> store_blocks(MetadataOperation operation, FileId file, BlockList blocks) {
@@ -153,6 +175,31 @@ Task<Status> serve_request(MetadataOperation operation, const ImportEntry& reque
   CO_RETURN_IF_ERROR(submit_fenced_mutation(operation, std::move(mutation)));
   shard.get_imports().start_background_imports();
   co_return {};
+}
+
+Task<Result<FileId>> serve_request(MetadataOperation operation, const RestoreEntry& request) {
+  MetadataShard& shard = operation.shard;
+  const RecordKey<FileId> token_key = make_import_token_key(request.token);
+  const auto find_bound_file = [&]() -> std::optional<FileId> {
+    if (is_bug_planted("restore_ignores_token")) return std::nullopt;
+    return load_record(shard.get_store(), token_key);
+  };
+  if (const std::optional<FileId> file = find_bound_file()) co_return *file;
+  std::optional<SourceEntry> source;
+  if (!shard.load_entry(request.name)) {
+    CO_ASSIGN_OR_RETURN(source, co_await read_restored_entry(shard, request));
+  }
+  CO_ASSIGN_OR_RETURN(const LatchedEntry existing,
+                      co_await latch_entry(shard, request.name, kNoTransaction));
+  if (const std::optional<FileId> file = find_bound_file()) co_return *file;
+  Mutation mutation;
+  FileId file = existing.entry ? existing.entry->file : FileId();
+  if (!existing.entry && source)
+    file = add_imported_entry(shard, mutation, request.name, *source, &request);
+  put_record(mutation, token_key, file);
+  CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  shard.get_imports().start_background_imports();
+  co_return file;
 }
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ImportChunk& request) {

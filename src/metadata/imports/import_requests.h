@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/metadata_shard.h"
+#include "metadata/protocol/restore_messages.h"
 
 namespace mayfly {
 
@@ -8,6 +9,7 @@ Task<Result<FileId>> serve_request(MetadataOperation operation, const BeginImpor
 Task<Result<AwaitImport::Reply>> serve_request(MetadataOperation operation,
                                                const AwaitImport& request);
 Task<Status> serve_request(MetadataOperation operation, const ImportEntry& request);
+Task<Result<FileId>> serve_request(MetadataOperation operation, const RestoreEntry& request);
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ImportChunk& request);
 Task<Result<GetImportState::Reply>> serve_request(MetadataOperation operation,
                                                   const GetImportState& request);

@@ -160,6 +160,10 @@ Task<Result<bool>> must_keep_result(WorkerContext& context, const Attempt& attem
                                     std::optional<uint64_t> checksum) {
   const Transfer& transfer = attempt.get_job().transfer;
   if (transfer.replaced_directory.empty()) co_return false;
+  if (source.origin == FileOrigin::kRestoredAfterListing) {
+    CO_RETURN_IF_ERROR(co_await check_restoration_after_listing(context, attempt, path, source));
+    co_return false;
+  }
   const std::vector<std::string> input_paths = list_input_paths(transfer, path, false);
   const ChecksumCache::Key key = ChecksumCache::make_key(source);
   InputComparison comparison(context, attempt, source,

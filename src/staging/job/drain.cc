@@ -1,6 +1,7 @@
 #include "staging/job/drain.h"
 
 #include "base/task_group.h"
+#include "staging/precopy/result_restorer.h"
 
 namespace mayfly::staging {
 namespace {
@@ -62,6 +63,7 @@ class Drain::Leader {
     urgency.spawn(watch_end_time());
     urgency.spawn(serve_backlog_request());
     TaskGroup tasks(context_.environment.executor);
+    tasks.spawn(distribute_index());
     for (ResultDrain& results : results_) tasks.spawn(results.run_passes());
     for (CheckpointDrain& checkpoint : checkpoints_) tasks.spawn(checkpoint.run_generations());
     std::ignore = co_await tasks.join();
@@ -80,6 +82,8 @@ class Drain::Leader {
                      .progress_count = context_.progress_count,
                      .messages = context_.get_messages(request.last_message_id),
                      .backlog = backlog_};
+    if (index_status_ && !*index_status_ && request.phase == DrainPhase::kRestored)
+      state.error = "cannot index the earlier results: " + index_status_->get_error().to_string();
     uint32_t index = 0;
     for (const CheckpointDrain& checkpoint : checkpoints_) {
       if (!checkpoint.get_error().empty()) state.error = checkpoint.get_error();
@@ -96,10 +100,16 @@ class Drain::Leader {
   bool is_complete(DrainPhase phase) {
     if (!context_.is_active()) return false;
     if (phase != DrainPhase::kRestored) return has_ended_;
-    if (!std::ranges::all_of(results_, &ResultDrain::is_ready)) return false;
+    if (!index_status_ || !std::ranges::all_of(results_, &ResultDrain::is_ready)) return false;
     return std::ranges::all_of(checkpoints_, [](const CheckpointDrain& checkpoint) {
       return checkpoint.is_ready() || checkpoint.has_failed();
     });
+  }
+
+  Task<Status> distribute_index() {
+    index_status_ = co_await distribute_result_index(context_);
+    context_.changed.notify_all();
+    co_return {};
   }
 
   Task<Status> keep_promoting() {
@@ -197,6 +207,7 @@ class Drain::Leader {
   DrainContext context_;
   std::list<ResultDrain> results_;
   std::list<CheckpointDrain> checkpoints_;
+  std::optional<Status> index_status_;
   BacklogState backlog_ = BacklogState::kPending;
   bool is_backlog_requested_ = false;
   bool is_urgent_ = false;

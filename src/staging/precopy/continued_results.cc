@@ -1,5 +1,6 @@
 #include "staging/precopy/continued_results.h"
 
+#include "staging/archive/archive_files.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly::staging {
@@ -41,6 +42,21 @@ Task<Status> check_continuation(const WorkerContext& context, const Attempt& att
                          earlier_path);
   }
   co_return {};
+}
+
+Task<Status> check_restoration_after_listing(const WorkerContext& context, const Attempt& attempt,
+                                             std::string path, Attributes source) {
+  const Transfer& transfer = attempt.get_job().transfer;
+  if (source.registration_count == 0 || context.published_copies.has_copy(source.id, path) ||
+      transfer.allows_unclosed(strip_directory(path, transfer.archive_directory)))
+    co_return {};
+  CO_ASSIGN_OR_RETURN(const auto earlier, co_await attempt.call_archive([&](Archive& archive) {
+    return find_entry(archive, path);
+  }));
+  if (earlier && earlier->size == source.size) co_return {};
+  co_return Error{kFileNotClosed,
+                  "the resumed job has continued an earlier attempt's file that it may have "
+                  "moved, or meant to remove"};
 }
 
 }  // namespace mayfly::staging

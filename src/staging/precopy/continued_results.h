@@ -1,7 +1,7 @@
 #pragma once
 
-// Results are not restored. So a resumed job that continues one, as with `>>`, gets a new file
-// which lacks the earlier bytes.
+// A resumed job can continue a result that has not been restored, because a stage-in has supplied
+// its path or an exclusive open has created it. The new file then lacks the earlier bytes.
 
 #include "staging/transfer/worker_context.h"
 
@@ -11,5 +11,10 @@ namespace mayfly::staging {
 /// archive path `path`. `replaces_result` says whether the file there can be an earlier result.
 Task<Status> check_continuation(const WorkerContext& context, const Attempt& attempt,
                                 std::string path, Attributes source, bool replaces_result);
+
+/// Fails likewise if `source` has been written and differs in size from the result at `path`. The
+/// job may have meant to remove the restored bytes first, as with `rm -f *.csv`.
+Task<Status> check_restoration_after_listing(const WorkerContext& context, const Attempt& attempt,
+                                             std::string path, Attributes source);
 
 }  // namespace mayfly::staging

@@ -5,6 +5,7 @@
 #include "base/task_group.h"
 #include "fs/api/file_origin.h"
 #include "fs/api/forwarding_file_system.h"
+#include "metadata/protocol/import_messages.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/withheld_results.h"
 #include "staging/transfer/paths.h"
@@ -26,9 +27,8 @@ struct WatchCreations {
 
 class RecreationWatcher final : public ForwardingFileSystem {
  public:
-  explicit RecreationWatcher(const StagingEnvironment& environment)
-      : ForwardingFileSystem(environment.file_system) {
-    environment.endpoint.handle_calls<WatchCreations>(
+  RecreationWatcher(FileSystem& target, Endpoint& endpoint) : ForwardingFileSystem(target) {
+    endpoint.handle_calls<WatchCreations>(
         [this](CallContext&, WatchCreations request) { return watch_paths(std::move(request)); });
   }
 
@@ -37,10 +37,30 @@ class RecreationWatcher final : public ForwardingFileSystem {
     if (watched_paths_.empty() || !watched_paths_.contains(name) ||
         get_file_origin(mode, options) > FileOrigin::kExclusive)
       return get_target().create_file(directory, std::move(name), mode, options);
-    return create_and_record(directory, std::move(name), mode, options);
+    return open_and_record({directory, name},
+                           get_target().create_file(directory, name, mode, options));
+  }
+
+  Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) override {
+    if (watched_paths_.empty() || !watched_paths_.contains(name))
+      return get_target().look_up_for_opening(directory, std::move(name));
+    return look_up_and_track({directory, std::move(name)});
+  }
+
+  /// A program that has found a restored result replaces it without a create.
+  Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) override {
+    if (!options.truncates || !restored_names_.contains(file))
+      return get_target().open_file(file, options);
+    return open_and_record(restored_names_.at(file), get_target().open_file(file, options));
   }
 
  private:
+  Task<Result<Attributes>> look_up_and_track(EntryName name) {
+    Result<Attributes> found = co_await get_target().look_up_for_opening(name.directory, name.name);
+    if (found && is_imported_id(found->id)) restored_names_[found->id] = std::move(name);
+    co_return found;
+  }
+
   Task<Result<WatchCreations::Reply>> watch_paths(WatchCreations request) {
     WatchCreations::Reply reply;
     for (const std::string& path : request.paths) {
@@ -60,14 +80,12 @@ class RecreationWatcher final : public ForwardingFileSystem {
     co_return directory == expected;
   }
 
-  Task<Result<OpenedFile>> create_and_record(FileId directory, std::string name, uint32_t mode,
-                                             OpenOptions options) {
-    CO_ASSIGN_OR_RETURN(const OpenedFile opened,
-                        co_await get_target().create_file(directory, name, mode, options));
+  Task<Result<OpenedFile>> open_and_record(EntryName name, Task<Result<OpenedFile>> open) {
+    CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await std::move(open));
     // An insertion invalidates no iterator of these containers.
-    for (const std::string& path : watched_paths_.at(name)) {
+    for (const std::string& path : watched_paths_.at(name.name)) {
       if (created_paths_.contains(path) ||
-          !co_await has_directory(get_parent_path(path), directory))
+          !co_await has_directory(get_parent_path(path), name.directory))
         continue;
       created_paths_.insert(path);
       break;
@@ -77,6 +95,7 @@ class RecreationWatcher final : public ForwardingFileSystem {
 
   std::map<std::string, std::set<std::string>> watched_paths_;  ///< By last component.
   std::set<std::string> created_paths_;
+  std::map<FileId, EntryName> restored_names_;  ///< Those with a watched last component.
 };
 
 Task<std::set<std::string>> list_created_paths(const StagingEnvironment& environment,
@@ -95,8 +114,8 @@ Task<std::set<std::string>> list_created_paths(const StagingEnvironment& environ
 
 }  // namespace
 
-std::unique_ptr<FileSystem> create_recreation_watcher(const StagingEnvironment& environment) {
-  return std::make_unique<RecreationWatcher>(environment);
+std::unique_ptr<FileSystem> create_recreation_watcher(FileSystem& target, Endpoint& endpoint) {
+  return std::make_unique<RecreationWatcher>(target, endpoint);
 }
 
 auto RecreatedResults::read_copy_paths() const -> Result<CopyPaths> {

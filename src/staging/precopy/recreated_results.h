@@ -10,8 +10,8 @@
 
 namespace mayfly::staging {
 
-/// Returns a decorator of `environment.file_system` that serves `RecreatedResults`.
-std::unique_ptr<FileSystem> create_recreation_watcher(const StagingEnvironment& environment);
+/// Returns a decorator of `target` that serves `RecreatedResults`.
+std::unique_ptr<FileSystem> create_recreation_watcher(FileSystem& target, Endpoint& endpoint);
 
 /// The drain leader's part, for one stage-out.
 class RecreatedResults {

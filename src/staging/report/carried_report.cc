@@ -11,6 +11,7 @@
 #include "staging/archive/posix_archive.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/checkpoint_commit.h"
+#include "staging/precopy/earlier_results.h"
 #include "staging/precopy/precopy_recovery.h"
 #include "staging/report/report_reader.h"
 #include "staging/transfer/path_set.h"
@@ -246,6 +247,9 @@ bool has_result_list(const std::string& control_directory) {
 }
 
 Status remove_result_list(const std::string& control_directory) {
+  RETURN_IF_ERROR(staging::remove_tree(get_posix_archive(),
+                                       staging::get_removal_directory(control_directory),
+                                       EntryType::kDirectory));
   return staging::ignore_error(
       get_posix_archive().unlink_file(get_result_list_path(control_directory)), ENOENT);
 }

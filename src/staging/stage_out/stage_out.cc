@@ -7,6 +7,7 @@
 #include "staging/checkpoint/input_comparison.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/replaced_results.h"
+#include "staging/precopy/result_restorer.h"
 #include "staging/stage_out/stage_out_directory.h"
 #include "staging/transfer/archive_checksum.h"
 
@@ -150,6 +151,8 @@ class StageOutCopier final : public Copier {
     }
     CO_ASSIGN_OR_RETURN(const bool must_keep, co_await must_keep_result(context_, attempt_, path,
                                                                         source, copy->checksum));
+    if (!job_.transfer.replaced_directory.empty())
+      CO_RETURN_IF_ERROR(co_await wait_for_restored_data(context_.environment, path));
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());
     const Transfer& transfer = job_.transfer;

@@ -7,6 +7,7 @@
 #include "cluster/membership/membership.h"
 #include "fs/api/file_system.h"
 #include "metadata/protocol/inode_hint.h"
+#include "metadata/protocol/records.h"
 #include "rpc/endpoint.h"
 #include "staging/archive/archive.h"
 #include "staging/archive/archive_mount.h"
@@ -55,6 +56,11 @@ struct StagingEnvironment {
   /// Fences the calls of the POSIX archive. Null for any other.
   staging::NodeLeaseGate* lease_gate = nullptr;
   bool has_write_behind = false;  ///< An application's write may return before staging sees it.
+  /// See frontend/fuse/inspection/creating_call.h.
+  std::function<bool(int thread, std::string_view name, FileType type)> is_creating_entry =
+      [](int, std::string_view, FileType) { return false; };
+  /// Returns the name of a file if the node's cache has it.
+  std::function<std::optional<EntryName>(FileId)> peek_name = [](FileId) { return std::nullopt; };
 };
 
 /// Returns the number of files that a node copies at once, which is also a suitable thread count.

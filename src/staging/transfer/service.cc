@@ -4,6 +4,7 @@
 #include "staging/checkpoint/watching_file_system.h"
 #include "staging/job/plan_guard.h"
 #include "staging/precopy/recreated_results.h"
+#include "staging/precopy/result_restorer.h"
 #include "staging/transfer/node_queries.h"
 
 namespace mayfly {
@@ -92,7 +93,9 @@ struct StagingService::Components {
   staging::Coordinator coordinator{environment, worker};
   staging::PlanGuard plan_guard{environment, worker, coordinator};
   staging::NodeQueries queries{environment, plan_guard};
-  std::unique_ptr<FileSystem> recreation_watcher = staging::create_recreation_watcher(environment);
+  std::unique_ptr<FileSystem> result_restorer = staging::create_result_restorer(environment);
+  std::unique_ptr<FileSystem> recreation_watcher =
+      staging::create_recreation_watcher(*result_restorer, environment.endpoint);
   std::unique_ptr<FileSystem> application_file_system = staging::create_watching_file_system(
       *recreation_watcher, worker.get_context().watches, [this] { return wait_for_plan(); });
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);

@@ -13,6 +13,8 @@ from support.system import BIN_DIRECTORY, wait_until
 from staging.test_archive_faults import archive  # noqa: F401 (a fixture)
 
 ALLOW_TABLE = ["--allow-unclosed", "table"]
+# An exclusive create does not restore the earlier result.
+CREATE_TABLE = "dd if=/dev/null of=results/table conv=excl status=none"
 
 
 def get_job_options(directory):
@@ -181,6 +183,7 @@ def test_resumed_job_that_appends_keeps_the_earlier_rows(store, run_attempt, rep
     job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path),
                           *ALLOW_TABLE, "--", "sh",
                           "-ec", f"""cd $MAYFLY_ROOT; mkdir results; echo again > results/other
+                          {CREATE_TABLE}
                           echo row >> results/table; echo new >> results/log; echo written
                           {"while kill -0 $PPID; do sleep 0.2; done" if is_killed else ""}""")
     assert job.stdout.readline() == "written\n"
@@ -202,7 +205,8 @@ def test_restart_keeps_an_earlier_result_that_equals_the_appended_one(store, run
     run_attempt("table", 1)
     job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path),
                           *ALLOW_TABLE, "--", "sh",
-                          "-ec", """cd $MAYFLY_ROOT; mkdir results; echo table >> results/table
+                          "-ec", f"""cd $MAYFLY_ROOT; mkdir results; {CREATE_TABLE}
+                          echo table >> results/table
                           echo > state/second; while kill -0 $PPID; do sleep 0.2; done""")
     wait_until((tmp_path / "state/second").exists)
     kill_job(store, job)
@@ -211,21 +215,20 @@ def test_restart_keeps_an_earlier_result_that_equals_the_appended_one(store, run
     assert kept.read_text() == (tmp_path / "results/table").read_text() == "table\n"
 
 
-@pytest.mark.parametrize("command", ["touch table", "echo 2 | dd of=table seek=1 conv=notrunc"])
+@pytest.mark.parametrize("command, contents", [
+    ("touch table", "table\n"), ("printf 2 | dd of=table bs=1 seek=1 conv=notrunc", "t2ble\n")])
 def test_resumed_job_that_updates_a_result_keeps_the_earlier_one(store, run_attempt, tmp_path,
-                                                                 command):
+                                                                 command, contents):
     run_attempt("table", 1)
-    store.run_job(2, *get_job_options(tmp_path), *ALLOW_TABLE, "--", "sh", "-ec",
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
                   f"cd $MAYFLY_ROOT; mkdir results; cd results; {command}")
-    [kept] = tmp_path.glob("results/.mayfly-partial/*-replaced/table")
-    assert kept.read_text() == "table\n"
+    assert (tmp_path / "results/table").read_text() == contents
 
 
 @pytest.mark.parametrize("options", [[], ["--write-behind"]])
 def test_resumed_job_destroys_a_result_only_by_a_truncating_open(store, run_attempt, tmp_path,
                                                                  options):
     run_attempt("plain exclusive both truncated", 1)
-    options = [*options, "--allow-unclosed", "plain"]
     store.run_job(2, *get_job_options(tmp_path), *options, "--", sys.executable, "-c", """
 import os
 os.chdir(os.environ["MAYFLY_ROOT"])
@@ -234,7 +237,8 @@ for name, flags in [("plain", 0), ("exclusive", os.O_EXCL), ("both", os.O_EXCL |
                     ("truncated", os.O_TRUNC)]:
     os.close(os.open(f"results/{name}", os.O_WRONLY | os.O_CREAT | flags))""")
     kept = tmp_path.glob("results/.mayfly-partial/*-replaced/*")
-    assert sorted(path.name for path in kept) == ["both", "exclusive", "plain"]
+    assert sorted(path.name for path in kept) == ["both", "exclusive"]
+    assert (tmp_path / "results/plain").read_text() == "plain exclusive both truncated\n"
 
 
 @pytest.mark.parametrize("has_commit", [True, False])

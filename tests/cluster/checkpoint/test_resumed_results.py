@@ -140,7 +140,8 @@ def test_large_equal_copy_of_the_input_with_a_later_mtime_is_no_result(run_attem
 def test_stage_out_command_keeps_an_appended_result(run_attempt, tmp_path, suffix):
     run_attempt("mkdir sub; echo first >> sub/table", 1)
     command = f"{EXECUTABLE} stage-out /work{suffix} {tmp_path}/results{suffix}"
-    run_attempt(f"""mkdir sub; echo second >> sub/table; if {command}; then exit 1; fi
+    run_attempt(f"""mkdir sub; dd if=/dev/null of=sub/table conv=excl; echo second >> sub/table
+                    if {command}; then exit 1; fi
                     {command} --allow-unclosed table""", 0)
     assert (tmp_path / "results/sub/table").read_text() == "second\n"
     assert read_replaced_results(tmp_path) == {"table": "first\n"}

@@ -3,6 +3,7 @@
 import sys
 from pathlib import Path
 
+import h5py
 import pytest
 
 from support.precopies import kill_job
@@ -79,6 +80,7 @@ def test_pattern_replaces_the_closed_version_and_keeps_it(store, run_attempt, tm
 
 @ENDINGS
 @pytest.mark.parametrize("step, name", [("write_and_rename", "final"),
+                                        ("probe_write_and_rename", "final"),
                                         ("write_with_old_mtime", "table")])
 def test_resumed_job_may_write_the_result_again(store, run_attempt, tmp_path, ending, step, name):
     run_attempt("sync", ending)
@@ -119,16 +121,34 @@ def test_exclusion_dismisses_a_temporary_result(store, run_attempt, tmp_path):
     assert read_kept_contents(tmp_path) == {"first second"}
 
 
-@pytest.mark.parametrize("first_step, step, contents", [
-    ("write", "append", "third"), ("sync", "append", "third"), ("write", "overwrite_start", "F")])
-def test_continued_result_is_partial(store, run_attempt, tmp_path, first_step, step, contents):
-    run_attempt(first_step, "kill")
+@pytest.mark.parametrize("step, contents", [("append", "first secondthird"),
+                                            ("overwrite_start", "First second")])
+def test_closed_result_is_continued(store, run_attempt, tmp_path, step, contents):
+    run_attempt("write", "kill")
+    run_attempt(step, 0)
+    assert (tmp_path / "results/table").read_text() == contents
+    assert "warning" not in store.run_cli("verify", tmp_path / "report").stderr
+
+
+def test_withheld_result_is_continued_as_partial(run_attempt, tmp_path):
+    run_attempt("sync", "kill")
+    assert "--allow-unclosed" in run_attempt("append", 123)
+    line = read_report(tmp_path / "report")["table"]
+    assert line["partial"] and Path(line["saved_path"]).read_text() == "first secondthird"
+    assert not (tmp_path / "results/table").exists()
+    run_attempt("do_nothing", 123)
+    run_attempt("do_nothing", 0, *ALLOW_UNCLOSED)
+    assert (tmp_path / "results/table").read_text() == "first secondthird"
+
+
+def test_continued_result_is_partial(store, run_attempt, tmp_path):
+    step, contents = "create_and_append", "third"
+    run_attempt("write", "kill")
     assert "--allow-unclosed" in run_attempt(step, 123)
     line = read_report(tmp_path / "report")["table"]
     assert line["partial"] and Path(line["saved_path"]).read_text() == contents
     store.run_cli("verify", tmp_path / "report", expected_code=1)
-    assert [path.read_text() for path in tmp_path.glob("results/table")] == (
-        ["first second"] if first_step == "write" else [])
+    assert (tmp_path / "results/table").read_text() == "first second"
     run_attempt(step, 0, *ALLOW_UNCLOSED)
     assert (tmp_path / "results/table").read_text() == contents
     assert "first second" in read_kept_contents(tmp_path)
@@ -138,7 +158,7 @@ def test_continued_result_is_partial(store, run_attempt, tmp_path, first_step, s
 @ENDINGS
 def test_continued_result_of_an_unfinished_attempt_fails_the_next(run_attempt, tmp_path, ending):
     run_attempt("write", "kill")
-    run_attempt("append", ending)
+    run_attempt("create_and_append", ending)
     run_attempt("do_nothing", 123)
     assert (tmp_path / "results/table").read_text() == "first second"
     assert "third" in read_kept_contents(tmp_path)
@@ -153,17 +173,20 @@ def test_resumed_job_may_replace_a_result_without_a_truncate(run_attempt, tmp_pa
 
 @pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
                          ids=["preload", "fuse", "write_behind"])
-def test_hdf5_file_in_append_mode_is_partial(run_attempt, tmp_path, options):
-    run_attempt("add_dataset", 0, *options)
+def test_hdf5_file_is_continued_unless_it_is_created_exclusively(run_attempt, tmp_path, options):
+    for _ in range(2):
+        run_attempt("add_dataset", 0, *options)
+    with h5py.File(tmp_path / "results/table") as file:
+        assert len(file) == 2
     contents = (tmp_path / "results/table").read_bytes()
-    assert "--allow-unclosed" in run_attempt("add_dataset", 123, *options)
+    assert "--allow-unclosed" in run_attempt("create_for_update", 123, *options)
     assert (tmp_path / "results/table").read_bytes() == contents
     assert read_report(tmp_path / "report")["table"]["partial"]
 
 
-def test_hdf5_file_in_append_mode_dismisses_no_withheld_result(run_attempt, tmp_path):
+def test_exclusive_create_for_update_dismisses_no_withheld_result(run_attempt, tmp_path):
     run_attempt("sync", "kill")
-    run_attempt("add_dataset", 123)
+    run_attempt("create_for_update", 123)
     assert not (tmp_path / "results/table").exists()
 
 
@@ -173,21 +196,6 @@ def test_resumed_job_may_replace_an_hdf5_file(run_attempt, tmp_path, step):
     contents = (tmp_path / "results/table").read_bytes()
     run_attempt(step, 0)
     assert (tmp_path / "results/table").read_bytes() != contents
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only the last path of a continued file is compared with earlier results")
-def test_continued_result_is_partial_after_a_rename(run_attempt):
-    run_attempt("write", 0)
-    run_attempt("append_and_rename", 123)
-
-
-def test_result_that_is_created_instead_of_continued_is_partial(run_attempt, tmp_path, request):
-    run_attempt("write", "kill")
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="its calls equal those of a replacement"))
-    run_attempt("append_after_header", 123)
-    assert (tmp_path / "results/table").read_text() == "first second"
 
 
 def test_resumed_job_fails_for_a_result_that_was_never_synced(run_attempt, request):

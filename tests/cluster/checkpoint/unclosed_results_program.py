@@ -127,10 +127,9 @@ def append():
     os.close(write_to_descriptor(TABLE, os.O_APPEND, b"third"))
 
 
-def append_after_header():
-    if not TABLE.exists():
-        TABLE.write_text("header")
-    append()
+def create_and_append():
+    """An exclusive create does not restore the earlier result."""
+    os.close(write_to_descriptor(TABLE, os.O_EXCL | os.O_APPEND, b"third"))
 
 
 def overwrite_start():
@@ -153,6 +152,11 @@ def add_dataset():
         file[os.urandom(8).hex()] = [1]
 
 
+def create_for_update():
+    with open(TABLE, "x+") as file:
+        file.write("new")
+
+
 def replace_hdf5_file():
     import h5py
     with h5py.File(TABLE, "w") as file:
@@ -163,9 +167,9 @@ def replace_by_copy():
     subprocess.run(["cp", write_outside_results("copy"), TABLE], check=True)
 
 
-def append_and_rename():
-    append()
-    TABLE.rename("final")
+def probe_write_and_rename():
+    TABLE.exists()
+    write_and_rename()
 
 
 if __name__ == "__main__":

@@ -93,6 +93,30 @@ TEST(ImportTest, ReadFetchesOnlyItsChunkAndAsksOnce) {
   EXPECT_EQ(test.source.read_bytes, chunk_size);
 }
 
+/// Restores a file, removes it, and repeats the request on a new primary. Returns the lookup's
+/// code.
+int look_up_after_repeated_restoration() {
+  ImportingCluster test;
+  const RestoreEntry request{1, test.cluster.make_name(), FileType::kRegular, "/result"};
+  const auto restore_entry = [&] {
+    ImportControl& control = test.cluster.get_node(kObserver).get_stack().get_import_control();
+    return test.client.start_task(control.restore_entry(request, 60s)).get();
+  };
+  const FileId file = restore_entry();
+  const FileHandle handle = test.client.open_file(file).get();
+  EXPECT_EQ(test.client.read_file(handle, 1, 8).get(), test.source.contents.substr(1, 8));
+  test.client.close_file(handle).get();
+  test.client.unlink_file(request.name).get();
+  test.cluster.crash_and_evict(kPrimary);
+  restore_entry();
+  return test.client.look_up(request.name).get_code();
+}
+
+TEST(ImportTest, RestoredFileDoesNotReturnAfterItsRemoval) {
+  EXPECT_EQ(look_up_after_repeated_restoration(), ENOENT);
+  EXPECT_EQ(run_with_bug("restore_ignores_token", look_up_after_repeated_restoration), 0);
+}
+
 TEST(ImportTest, PrefetchesTheNextChunkAndThenTheNextFile) {
   ImportingCluster test;
   test.source.file_count = 11;

@@ -1,0 +1,258 @@
+#include "staging/precopy/earlier_results.h"
+
+#include <sys/stat.h>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "staging/archive/archive_files.h"
+#include "staging/archive/archive_source.h"
+#include "staging/archive/path_aliases.h"
+#include "staging/archive/temporary_name.h"
+#include "staging/precopy/precopy_recovery.h"
+#include "staging/report/carried_report.h"
+#include "staging/report/withheld_results.h"
+#include "staging/transfer/copier.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// No name of a multipart upload has an underscore.
+constexpr const char* kIndexName = "_earlier_results";
+
+uint64_t make_key(std::string_view path, FileType type) {
+  return hash_name(path, static_cast<uint64_t>(type));
+}
+
+bool is_store_path_within(std::string_view path, std::string_view directory) {
+  return is_path_within(path.substr(1), directory.substr(1));
+}
+
+std::string get_removal_prefix(std::string_view path) {
+  return fmt::format("{:016x}", make_key(path, FileType::kRegular));
+}
+
+/// The size and the mtime identify a version also after the archive has been copied.
+std::string get_removal_name(std::string_view path, const ArchiveAttributes& version) {
+  return fmt::format("{}-{}-{}", get_removal_prefix(path), version.size,
+                     version.preserved.mtime_ns);
+}
+
+bool is_checkpoint_file(const StageOutPlan& plan, const std::string& path) {
+  return std::ranges::any_of(plan.transfers, [&](const Transfer& transfer) {
+    return transfer.is_checkpoint && is_store_path_within(path, transfer.store_path) &&
+           !transfer.filter.excludes_file(strip_directory(path, transfer.store_path));
+  });
+}
+
+Status create_removal_files(Archive& archive, const EarlierResults& results,
+                            const std::string& path, FileType type) {
+  if (!results.has_entry(path, type)) return {};
+  const std::string archive_path = results.get_archive_path(path);
+  if (type == FileType::kDirectory) {
+    if (archive_path.empty())
+      return create_removal_files(archive, results, results.store_path, type);
+    const Status status = visit_entries(archive, archive_path, [&](const ListedEntry& entry) {
+      const bool is_directory = entry.type == EntryType::kDirectory;
+      return create_removal_files(archive, results, join_path(path, entry.name),
+                                  is_directory ? FileType::kDirectory : FileType::kRegular);
+    });
+    return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
+  }
+  ASSIGN_OR_RETURN(const auto version, find_entry(archive, archive_path));
+  if (!version) return {};
+  const auto file = archive.create_file(
+      join_path(results.removal_directory, get_removal_name(path, *version)), S_IRUSR | S_IWUSR);
+  return file ? Status() : ignore_error(file.get_error(), EEXIST);
+}
+
+/// Collects the `EarlierResults` of one stage-out.
+class IndexBuilder {
+ public:
+  IndexBuilder(Archive& archive, const StageOutPlan& plan, const Transfer& stage_out)
+      : archive_(archive), plan_(plan), stage_out_(stage_out) {}
+
+  Result<EarlierResults> read_results(const std::string& control_directory) {
+    results_ = {stage_out_.store_path, stage_out_.archive_directory,
+                encode_source_filter({.mount = stage_out_.mount}),
+                get_removal_directory(control_directory)};
+    const auto add_removal = [&](const ListedEntry& entry) {
+      removal_names_.insert(entry.name);
+      return Status();
+    };
+    RETURN_IF_ERROR(
+        ignore_error(visit_entries(archive_, results_.removal_directory, add_removal), ENOENT));
+    RETURN_IF_ERROR(read_result_list(control_directory, [&](const ReportLine& line) {
+      ++checksum_counts_[line.record.checksum];
+    }));
+    Status status;
+    RETURN_IF_ERROR(read_result_list(control_directory, [&](const ReportLine& line) {
+      if (status) status = add_line(line);
+    }));
+    RETURN_IF_ERROR(status);
+    results_.keys.insert(results_.keys.end(), directory_keys_.begin(), directory_keys_.end());
+    std::ranges::sort(results_.keys);
+    for (const auto& [version, keys] : keys_by_version_) {
+      if (keys.size() > 1) std::ranges::copy(keys, std::back_inserter(results_.duplicate_keys));
+    }
+    std::ranges::sort(results_.duplicate_keys);
+    for (const auto& [path, copy_path] : copy_paths_)
+      results_.withheld_copies.push_back({path, copy_path});
+    return std::move(results_);
+  }
+
+ private:
+  Status add_line(const ReportLine& line) {
+    const std::optional<std::string> withheld_path = find_withheld_path(stage_out_, line);
+    if (line.record.type != EntryType::kRegular ||
+        (!withheld_path && find_unpublished_path(line.record.path)) ||
+        !is_own_directory(line.archive_directory))
+      return {};
+    const std::string relative_path = withheld_path.value_or(line.record.path);
+    const std::string path = join_path(stage_out_.store_path, relative_path);
+    if (stage_out_.filter.excludes_file(relative_path) || is_checkpoint_file(plan_, path))
+      return {};
+    if (withheld_path) {
+      copy_paths_.try_emplace(path, get_file_path(line));  // The newest line comes first.
+    } else {
+      ASSIGN_OR_RETURN(const bool is_removed, was_removed(path));
+      if (is_removed) return {};
+      add_version(path, line.record.checksum);
+    }
+    results_.keys.push_back(make_key(path, FileType::kRegular));
+    std::string directory = get_parent_path(path);
+    while (directory_keys_.insert(make_key(directory, FileType::kDirectory)).second)
+      directory = get_parent_path(directory);
+    return {};
+  }
+
+  void add_version(const std::string& path, uint64_t checksum) {
+    if (checksum_counts_[checksum] < 2) return;
+    const auto version = archive_.get_attributes(results_.get_archive_path(path));
+    // A file that cannot be examined cannot be restored either.
+    if (version && version->size != 0) {
+      keys_by_version_[{checksum, version->preserved.mtime_ns}].push_back(
+          make_key(path, FileType::kRegular));
+    }
+  }
+
+  bool is_own_directory(const std::string& directory) {
+    const auto [found, is_new] = own_directories_.try_emplace(directory);
+    if (is_new) found->second = find_relative_path(directory, stage_out_.archive_directory) == "";
+    return found->second;
+  }
+
+  Result<bool> was_removed(const std::string& path) const {
+    const std::string prefix = get_removal_prefix(path);
+    const auto next = removal_names_.lower_bound(prefix);
+    if (next == removal_names_.end() || !next->starts_with(prefix)) return false;
+    ASSIGN_OR_RETURN(const auto version, find_entry(archive_, results_.get_archive_path(path)));
+    return !version || removal_names_.contains(get_removal_name(path, *version));
+  }
+
+  Archive& archive_;
+  const StageOutPlan& plan_;
+  const Transfer& stage_out_;
+  EarlierResults results_;
+  std::set<std::string> removal_names_;
+  std::map<std::string, std::string> copy_paths_;
+  std::set<uint64_t> directory_keys_;
+  absl::flat_hash_map<uint64_t, uint32_t> checksum_counts_;
+  /// By checksum and mtime.
+  std::map<std::pair<uint64_t, int64_t>, std::vector<uint64_t>> keys_by_version_;
+  std::map<std::string, bool> own_directories_;  ///< By the spelling of a report line.
+};
+
+Task<Status> write_and_link(FileSystem& file_system, FileHandle handle, std::string bytes) {
+  for (uint64_t offset = 0; offset < bytes.size(); offset += kMaxIoSize) {
+    const std::string_view piece = std::string_view(bytes).substr(offset, kMaxIoSize);
+    CO_RETURN_IF_ERROR(
+        co_await file_system.write_file(handle, offset, std::as_bytes(std::span(piece))));
+  }
+  CO_RETURN_IF_ERROR(co_await file_system.flush_file(handle));
+  const EntryCondition condition{.must_be_absent = true};
+  co_return ignore_error(
+      co_await file_system.link_file(handle, kHiddenDirectory, kIndexName, "", condition, nullptr),
+      ECANCELED);
+}
+
+Task<Result<ResultIndex>> read_index(FileSystem& file_system, const OpenedFile& file) {
+  std::string bytes(file.attributes.size, '\0');
+  for (uint64_t offset = 0; offset < bytes.size(); offset += kMaxIoSize) {
+    CO_ASSIGN_OR_RETURN(const ReadResult piece,
+                        co_await file_system.read_file(file.handle, offset, kMaxIoSize));
+    copy_blocks(piece.blocks, offset,
+                std::as_writable_bytes(std::span(bytes)).subspan(offset, piece.length));
+  }
+  co_return decode<ResultIndex>(bytes);
+}
+
+}  // namespace
+
+bool EarlierResults::has_entry(std::string_view path, FileType type) const {
+  return std::ranges::binary_search(keys, make_key(path, type));
+}
+
+bool EarlierResults::has_duplicate(std::string_view path) const {
+  return std::ranges::binary_search(duplicate_keys, make_key(path, FileType::kRegular));
+}
+
+auto EarlierResults::find_withheld_copy(std::string_view path) const -> const WithheldCopy* {
+  const auto found = std::ranges::lower_bound(withheld_copies, path, {}, &WithheldCopy::path);
+  return found != withheld_copies.end() && found->path == path ? &*found : nullptr;
+}
+
+std::string EarlierResults::get_archive_path(std::string_view path) const {
+  if (!is_store_path_within(path, store_path)) return "";
+  return join_path(archive_directory, strip_directory(path, store_path));
+}
+
+Status EarlierResults::record_removal(Archive& archive, const std::string& path,
+                                      FileType type) const {
+  const Status creation = archive.make_directory(removal_directory, S_IRWXU);
+  RETURN_IF_ERROR(ignore_error(creation, EEXIST));
+  if (creation) RETURN_IF_ERROR(archive.sync_directory(get_parent_path(removal_directory), {}));
+  RETURN_IF_ERROR(create_removal_files(archive, *this, path, type));
+  return archive.sync_directory(removal_directory, {});
+}
+
+bool may_have_earlier_results(const StageOutPlan& plan) {
+  return std::ranges::any_of(plan.transfers, [](const Transfer& transfer) {
+    return !transfer.replaced_directory.empty();
+  });
+}
+
+Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan) {
+  const Transfer& checkpoint = *std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
+  ResultIndex index;
+  for (const Transfer& transfer : plan.transfers) {
+    if (transfer.is_checkpoint) continue;
+    ASSIGN_OR_RETURN(
+        EarlierResults results,
+        IndexBuilder(archive, plan, transfer).read_results(checkpoint.precopy_directory));
+    if (!results.keys.empty()) index.push_back(std::move(results));
+  }
+  return index;
+}
+
+Task<Status> store_result_index(FileSystem& file_system, const ResultIndex& index) {
+  co_return co_await use_store_file(
+      file_system, file_system.create_unnamed_file(kHiddenDirectory, kIndexName, S_IRUSR),
+      [&](const OpenedFile& file) {
+        return write_and_link(file_system, file.handle, encode(index).bytes);
+      });
+}
+
+Task<Result<ResultIndex>> load_result_index(FileSystem& file_system) {
+  const Result<Attributes> entry = co_await file_system.look_up(kHiddenDirectory, kIndexName);
+  if (entry.get_code() == ENOENT) co_return ResultIndex();
+  CO_RETURN_IF_ERROR(entry);
+  co_return co_await use_store_file(
+      file_system, file_system.open_file(entry->id, {}),
+      [&](const OpenedFile& file) { return read_index(file_system, file); });
+}
+
+std::string get_removal_directory(std::string_view control_directory) {
+  return join_path(control_directory, "removed-results");
+}
+
+}  // namespace mayfly::staging

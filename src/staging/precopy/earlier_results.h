@@ -1,0 +1,58 @@
+#pragma once
+
+// The *earlier results* of a resumed job are the regular files that its earlier attempts have
+// staged out. staging/precopy/result_restorer.h restores them on demand. The drain's leader stores
+// an index of them in `kHiddenDirectory` before COMMAND starts.
+
+#include "staging/transfer/environment.h"
+
+namespace mayfly::staging {
+
+/// The earlier results of one stage-out. Paths are absolute store paths.
+struct EarlierResults {
+  struct WithheldCopy {
+    std::string path;
+    std::string copy_path;  ///< In the archive.
+  };
+
+  std::string store_path;
+  std::string archive_directory;
+  std::string source_filter;  ///< See `SourceFile`.
+  /// Has an empty file for each version of a result that an attempt has removed or renamed.
+  std::string removal_directory;
+  std::vector<uint64_t> keys;  ///< Sorted. Of the results and of all their ancestors.
+  std::vector<WithheldCopy> withheld_copies;  ///< Sorted by `path`.
+  /// Sorted. Of the results whose version has another path too: a recovery publishes a file that
+  /// was just moved under both names.
+  std::vector<uint64_t> duplicate_keys;
+
+  bool has_entry(std::string_view path, FileType type) const;
+  bool has_duplicate(std::string_view path) const;
+  const WithheldCopy* find_withheld_copy(std::string_view path) const;
+
+  /// Returns an empty string for an ancestor of `store_path`.
+  std::string get_archive_path(std::string_view path) const;
+
+  /// Keeps later attempts from restoring the present versions of the results at and below `path`.
+  /// It blocks.
+  Status record_removal(Archive& archive, const std::string& path, FileType type) const;
+};
+
+using ResultIndex = std::vector<EarlierResults>;
+
+/// Returns whether `plan` belongs to a resumed job with a stage-out.
+bool may_have_earlier_results(const StageOutPlan& plan);
+
+/// Reads the result list of such a `plan`, and omits the stage-outs without results. It blocks.
+Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan);
+
+/// Succeeds without a change if the store has an index.
+Task<Status> store_result_index(FileSystem& file_system, const ResultIndex& index);
+
+/// Returns an empty index if the store has none.
+Task<Result<ResultIndex>> load_result_index(FileSystem& file_system);
+
+/// Returns the `removal_directory` for the control directory of a job's first checkpoint.
+std::string get_removal_directory(std::string_view control_directory);
+
+}  // namespace mayfly::staging

@@ -1,0 +1,161 @@
+"""A resumed job finds the results of its earlier attempts under their names in the store."""
+
+import gzip
+import os
+import signal
+import sqlite3
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+
+from support.manual_daemons import wait_until_ready
+from support.precopies import kill_job
+from support.staging import read_report
+from support.system import BIN_DIRECTORY
+
+PROGRAM = Path(__file__).with_name("restored_results_program.py")
+HEADER_SCRIPT = "[ -f a/rows ] || { mkdir -p a; echo header > a/rows; }; echo $TEXT >> a/rows"
+COMMIT_SCRIPT = """cd "$MAYFLY_ROOT"; mkdir -p state; echo $TEXT > state/DONE
+until grep -qsx $TEXT "$ARCHIVE/state/DONE"; do sleep 0.05; done"""
+
+
+@pytest.fixture
+def run_attempt(store, tmp_path):
+    """Returns a function that runs `script` in the results directory with the variable TEXT,
+    commits, and returns the job's standard error. `ending` is "kill" or the expected exit code."""
+    def run_job(script, text, ending=0, options=()):
+        script = f"""set -e; TEXT={text} ARCHIVE={tmp_path}
+        mkdir "$MAYFLY_ROOT/results"; cd "$MAYFLY_ROOT/results"
+        {script}
+        {COMMIT_SCRIPT}"""
+        job = store.spawn_cli(
+            "run", *store.get_options(2), "--stage-out", "/results", tmp_path / "results", *options,
+            "--checkpoint", "/state", tmp_path / "state", "--checkpoint-marker", "DONE", "--report",
+            tmp_path / "report", "--", "bash", "-c",
+            script + ("\necho ready; sleep 300" if ending == "kill" else ""))
+        if ending == "kill":
+            assert job.stdout.readline() == "ready\n"
+            return kill_job(store, job)
+        _, errors = job.communicate(timeout=120)
+        assert job.returncode == ending, errors
+        store.run_cli("verify", tmp_path / "report", expected_code=0 if ending == 0 else 1)
+        return errors
+    return run_job
+
+
+def read_words(tmp_path, path):
+    return (tmp_path / "results" / path).read_text().split()
+
+
+@pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
+                         ids=["preload", "fuse", "write_behind"])
+def test_libraries_and_scripts_continue_their_files(run_attempt, tmp_path, options):
+    script = f"{HEADER_SCRIPT}; MAYFLY_FAST_PATHS=always {sys.executable} {PROGRAM} $TEXT"
+    run_attempt(script, "1", "kill", options)
+    for text in "23":
+        assert "warning" not in run_attempt(script, text, 0, options)
+    results = tmp_path / "results"
+    assert read_words(tmp_path, "a/rows") == ["header", "1", "2", "3"]
+    assert zipfile.ZipFile(results / "members.zip").namelist() == ["1", "2", "3"]
+    assert sqlite3.connect(results / "rows.db").execute("select * from rows").fetchall() == [
+        ("1",), ("2",), ("3",)]
+    assert not (results / ".mayfly-partial").exists()
+
+
+def test_renamed_and_compressed_files_have_all_rows_and_do_not_return(run_attempt, tmp_path):
+    append = "mkdir -p part; for name in rows packed part/rows; do echo $TEXT >> $name; done"
+    run_attempt(append, "1", "kill")
+    run_attempt(f"{append}; mv rows rows.csv; gzip packed; mv part whole", "2")
+    run_attempt(f"[ ! -e rows -a ! -e packed -a ! -e part ]; {append.replace('>>', '>')}", "3")
+    assert read_words(tmp_path, "rows.csv") == read_words(tmp_path, "whole/rows") == ["1", "2"]
+    assert gzip.decompress((tmp_path / "results/packed.gz").read_bytes()) == b"1\n2\n"
+    run_attempt(append, "4")
+    for path in "rows", "packed", "part/rows":
+        assert read_words(tmp_path, path) == ["3", "4"]
+
+
+@pytest.mark.parametrize("removal", ["rm -f a/rows", "rm -rf a", "mkdir a; :> a/rows; rm a/rows"])
+def test_removed_result_does_not_return(run_attempt, tmp_path, removal):
+    run_attempt(HEADER_SCRIPT, "1")
+    run_attempt(f"{removal}; {HEADER_SCRIPT}", "2")
+    assert read_words(tmp_path, "a/rows") == ["header", "2"]
+
+
+def test_continuation_after_a_listing_is_partial(run_attempt, tmp_path):
+    script = "rm -f *.csv; echo $TEXT >> rows.csv"
+    run_attempt(f"{script}; echo read > read; echo $TEXT > copied", "1")
+    assert "--allow-unclosed" in run_attempt(f"{script}; cat read; cp read copied", "2", 123)
+    assert [path for path, line in read_report(tmp_path / "report").items()
+            if line.get("partial")] == ["rows.csv"]
+    assert read_words(tmp_path, "rows.csv") == ["1"]
+    assert read_words(tmp_path, "copied") == ["read"]
+
+
+def test_continuation_of_a_version_with_two_names_is_partial(run_attempt, tmp_path):
+    """A recovery publishes such a pair if the job was killed just after it had moved the file."""
+    run_attempt("mkdir part whole; echo 1 > part/rows; cp -p part/rows whole", "1")
+    run_attempt("echo 2 >> part/rows", "2", 123)
+    assert read_words(tmp_path, "part/rows") == ["1"]
+
+
+def test_calls_that_create_names_anew_restore_nothing(run_attempt, tmp_path):
+    script = """mkdir a ../step; echo $TEXT > a/truncated; (set -C; echo $TEXT > ../step/part)
+    mv ../step step; echo $TEXT > ../new; mv ../new moved"""
+    run_attempt(f"{script}; echo 1 > untouched", "1")
+    inode = (tmp_path / "results/untouched").stat().st_ino
+    run_attempt(f"{script}; ls -R > /dev/null", "2")
+    for path in "a/truncated", "step/part", "moved":
+        assert read_words(tmp_path, path) == ["2"]
+    assert (tmp_path / "results/untouched").stat().st_ino == inode
+
+
+def test_other_files_of_the_archive_stay_invisible(run_attempt, tmp_path):
+    run_attempt("echo 1 > own; echo 1 > excluded", "1")
+    (tmp_path / "results/foreign").write_text("foreign")
+    run_attempt("[ -f own -a ! -e foreign -a ! -e excluded ]", "2", 0, ["--exclude", "excluded"])
+
+
+def test_renamed_result_arrives_before_its_source_is_replaced(run_attempt, tmp_path):
+    contents = os.urandom(8 << 20)
+    (tmp_path / "input").write_bytes(contents)
+    run_attempt(f"cp {tmp_path}/input data", "1")
+    run_attempt(f"""mv data ../old; echo new > data
+                {BIN_DIRECTORY}/mayfly stage-out /results {tmp_path}/results
+                cmp ../old {tmp_path}/input""", "2", 0, ["--archive-bandwidth", "4M"])
+    assert read_words(tmp_path, "data") == ["new"]
+
+
+def test_result_that_was_open_at_the_commit_is_continued_as_partial(run_attempt, tmp_path):
+    run_attempt(f"{HEADER_SCRIPT}; exec 3>> a/rows; echo open >&3; sync a/rows", "1", "kill")
+    run_attempt(HEADER_SCRIPT, "2", 123)
+    saved_path = Path(read_report(tmp_path / "report")["a/rows"]["saved_path"])
+    assert saved_path.read_text().split() == ["header", "1", "open", "2"]
+
+
+def test_name_that_is_chosen_from_a_listing_replaces_no_result(run_attempt, tmp_path, request):
+    script = "count=$(ls | wc -l); echo $TEXT > part-$count"
+    run_attempt(script, "1")
+    run_attempt(script, "2")
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="a listing omits the earlier results"))
+    assert read_words(tmp_path, "part-0") == ["1"]
+
+
+def test_restarted_node_restores_results(store, run_attempt, tmp_path):
+    run_attempt(HEADER_SCRIPT, "1")
+    job = store.spawn_cli(
+        "run", *store.get_options(3), "--stage-out", "/results", tmp_path / "results",
+        "--checkpoint", "/state", tmp_path / "state", "--", "sh", "-c",
+        f"echo ready; until [ -e {tmp_path}/finished ]; do sleep 0.05; done")
+    assert job.stdout.readline() == "ready\n"
+    os.kill(store.get_node(2)["supervisor_pid"], signal.SIGKILL)
+    store.wait_until_protected(2)
+    wait_until_ready(store.spawn_cli(
+        "daemon", *store.get_options(3), "--rank=2", "--rendezvous", store.get_node(0)["address"],
+        "--secret-file", store.state_directory / "store.key"))
+    store.wait_until_protected(3)
+    assert Path(store.get_node(2)["mount"], "results/a/rows").read_text() == "header\n1\n"
+    (tmp_path / "finished").touch()
+    assert job.wait(timeout=120) == 0
