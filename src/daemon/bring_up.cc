@@ -372,7 +372,7 @@ class BringUp {
         install_srun_wrapper(node_.state->get_cleanup_list(), settings_.state_directory));
     ASSIGN_OR_RETURN(NodeStorage storage,
                      prepare_storage(settings_, options_.rank, node_.state->get_cleanup_list()));
-    server_.disk_file = std::move(storage.disk_file);
+    server_.disk_files = std::move(storage.disk_files);
     host_ = storage.host;
     return {};
   }

@@ -23,7 +23,6 @@
 #include "staging/archive/thread_pool.h"
 #include "staging/job/plan_holders.h"
 #include "staging/transfer/service.h"
-#include "storage/file_disk.h"
 
 namespace mayfly {
 namespace {
@@ -60,9 +59,9 @@ class DataServer {
                           options_.resources.bulk_thread_count, options_.resources.has_home_thread,
                           options_.resources.allocation_cache_bytes}));
     RETURN_IF_ERROR(create_transport());
-    if (options_.disk_file)
-      disk_ = create_file_disk(*executor_, std::move(options_.disk_file),
-                               options_.resources.disk_bytes);
+    if (!options_.disk_files.empty())
+      disk_ = create_striped_file_disk(*executor_, std::move(options_.disk_files),
+                                       options_.resources.disk_bytes);
     ASSIGN_OR_RETURN(block_memory_,
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));

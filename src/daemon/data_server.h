@@ -5,6 +5,7 @@
 #include "daemon/system.h"
 #include "frontend/fuse/mount/mount.h"
 #include "runtime/rendezvous/rendezvous.h"
+#include "storage/file_disk.h"
 
 namespace mayfly {
 
@@ -20,7 +21,7 @@ struct DataServerOptions {
   NodeResources resources;
   Listener transport_listener;
   Listener control_listener;
-  FileDescriptor disk_file;  ///< None without a disk tier.
+  std::vector<DiskFile> disk_files;  ///< Empty without a disk tier.
 };
 
 /// Assembles a node on the real runtime, and serves `mount`, clients, peers and control connections

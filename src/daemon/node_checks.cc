@@ -1,9 +1,10 @@
 #include "daemon/node_checks.h"
 
+#include <sys/stat.h>
+
 #include "daemon/system.h"
 #include "runtime/tcp/socket.h"
 #include "runtime/tcp/tcp_transport.h"
-#include "storage/file_disk.h"
 
 namespace mayfly {
 namespace {
@@ -13,10 +14,10 @@ constexpr uint64_t kSpareDescriptorCount = 512;
 
 }  // namespace
 
-std::filesystem::path get_disk_parent(const ClusterSettings& settings) {
-  if (!settings.disk_directory.empty()) return settings.disk_directory;
+std::vector<std::filesystem::path> get_disk_parents(const ClusterSettings& settings) {
+  if (!settings.disk_directories.empty()) return settings.disk_directories;
   const std::string temporary_directory = get_variable("TMPDIR");
-  return temporary_directory.starts_with('/') ? temporary_directory : "/tmp";
+  return {temporary_directory.starts_with('/') ? temporary_directory : "/tmp"};
 }
 
 Result<NodeStorage> prepare_storage(const ClusterSettings& settings, NodeId rank,
@@ -26,11 +27,25 @@ Result<NodeStorage> prepare_storage(const ClusterSettings& settings, NodeId rank
     ASSIGN_OR_RETURN(storage.host, measure_host_capacity(settings.state_directory));
     return storage;
   }
-  const std::filesystem::path directory =
-      get_disk_parent(settings) / fmt::format("mayfly-disk-{}-{}", ::getpid(), rank);
-  RETURN_IF_ERROR(cleanup_list.create_directories(directory));
-  ASSIGN_OR_RETURN(storage.disk_file, open_disk_file(directory));
-  ASSIGN_OR_RETURN(storage.host, measure_host_capacity(directory));
+  std::vector<dev_t> devices;
+  bool has_disk_in_memory = false;
+  for (const std::filesystem::path& parent : get_disk_parents(settings)) {
+    const std::filesystem::path directory =
+        parent / fmt::format("mayfly-disk-{}-{}", ::getpid(), rank);
+    RETURN_IF_ERROR(cleanup_list.create_directories(directory));
+    ASSIGN_OR_RETURN(FileDescriptor file, open_disk_file(directory));
+    ASSIGN_OR_RETURN(storage.host, measure_host_capacity(directory));
+    struct stat status = {};
+    if (::fstat(file.get(), &status) != 0)
+      return make_system_error(errno, "cannot access " + directory.string());
+    devices.push_back(status.st_dev);
+    has_disk_in_memory |= storage.host.is_disk_in_memory;
+    storage.disk_files.push_back({std::move(file), storage.host.free_disk_bytes});
+  }
+  for (size_t index = 0; index < devices.size(); ++index)
+    storage.disk_files[index].free_bytes /= std::ranges::count(devices, devices[index]);
+  storage.host.free_disk_bytes = get_striped_capacity(storage.disk_files);
+  storage.host.is_disk_in_memory = has_disk_in_memory;
   return storage;
 }
 

@@ -5,18 +5,19 @@
 #include "daemon/cleanup_list.h"
 #include "daemon/listeners.h"
 #include "daemon/node_resources.h"
+#include "storage/file_disk.h"
 
 namespace mayfly {
 
 struct NodeStorage {
-  FileDescriptor disk_file;  ///< Is not open with `--disk 0`.
+  std::vector<DiskFile> disk_files;  ///< Empty with `--disk 0`.
   HostCapacity host;
 };
 
-/// Returns `--disk-dir`, or this host's temporary directory.
-std::filesystem::path get_disk_parent(const ClusterSettings& settings);
+/// Returns each `--disk-dir`, or this host's temporary directory.
+std::vector<std::filesystem::path> get_disk_parents(const ClusterSettings& settings);
 
-/// Creates the disk file in a new directory, which `cleanup_list` records, and measures the host.
+/// Creates each disk file in a new directory, which `cleanup_list` records, and measures the host.
 /// The state directory must exist.
 Result<NodeStorage> prepare_storage(const ClusterSettings& settings, NodeId rank,
                                     const CleanupList& cleanup_list);

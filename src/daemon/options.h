@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -40,8 +41,9 @@ struct ClusterSettings {
   std::optional<Size> disk;
   std::filesystem::path state_directory;
   std::filesystem::path mount_directory;
-  std::filesystem::path disk_directory;  ///< Empty for each node's temporary directory.
-  std::filesystem::path log_directory;   ///< Empty for logs that teardown removes.
+  /// Empty for each node's temporary directory.
+  std::vector<std::filesystem::path> disk_directories;
+  std::filesystem::path log_directory;  ///< Empty for logs that teardown removes.
   Duration deadline = 30s;
   Duration io_timeout = 60s;
   /// How long applications may still use the store after a termination signal.

@@ -39,7 +39,7 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   add_option("--launch-monitor", launch_monitor.to_string());
   add_option("--state-dir", settings.state_directory);
   add_option("--mount", settings.mount_directory);
-  add_option("--disk-dir", settings.disk_directory);
+  for (const auto& directory : settings.disk_directories) add_option("--disk-dir", directory);
   add_option("--log-dir", settings.log_directory);
   add_option("--failure-domain", settings.failure_domain_rule);
   add_option("--interface", settings.interface);

@@ -13,7 +13,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/units.h"
+#include "storage/striped_disk.h"
 
 namespace mayfly {
 namespace {
@@ -238,6 +238,12 @@ FileDescriptor create_unnamed_file(const std::filesystem::path& directory) {
   return file;
 }
 
+StripeLayout make_layout(std::span<const DiskFile> files) {
+  std::vector<uint64_t> sizes;
+  for (const DiskFile& file : files) sizes.push_back(file.free_bytes);
+  return StripeLayout(sizes);
+}
+
 }  // namespace
 
 Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory) {
@@ -255,6 +261,21 @@ Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory) {
 std::unique_ptr<Disk> create_file_disk(Executor& executor, FileDescriptor file,
                                        uint64_t max_bytes) {
   return std::make_unique<FileDisk>(executor, std::move(file), max_bytes);
+}
+
+uint64_t get_striped_capacity(std::span<const DiskFile> files) {
+  return make_layout(files).get_capacity();
+}
+
+std::unique_ptr<Disk> create_striped_file_disk(Executor& executor, std::vector<DiskFile> files,
+                                               uint64_t max_bytes) {
+  StripeLayout layout = make_layout(files);
+  std::vector<std::unique_ptr<Disk>> disks;
+  for (DiskFile& file : files) {
+    const uint64_t share = layout.get_share(disks.size(), max_bytes);
+    disks.push_back(create_file_disk(executor, std::move(file.descriptor), share));
+  }
+  return create_striped_disk(std::move(disks), std::move(layout));
 }
 
 }  // namespace mayfly

@@ -20,4 +20,16 @@ Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory);
 /// the executor's tasks and before the executor.
 std::unique_ptr<Disk> create_file_disk(Executor& executor, FileDescriptor file, uint64_t max_bytes);
 
+struct DiskFile {
+  FileDescriptor descriptor;
+  uint64_t free_bytes = 0;  ///< Its part of its file system's free space.
+};
+
+/// Returns how many bytes a disk on all `files` can hold.
+uint64_t get_striped_capacity(std::span<const DiskFile> files);
+
+/// As `create_file_disk`, for a disk that is striped over `files`.
+std::unique_ptr<Disk> create_striped_file_disk(Executor& executor, std::vector<DiskFile> files,
+                                               uint64_t max_bytes);
+
 }  // namespace mayfly

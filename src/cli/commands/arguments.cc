@@ -17,6 +17,7 @@ namespace {
 
 constexpr uint32_t kDefaultLocalNodeCount = 4;
 constexpr uint32_t kMaxThreadCount = 64;
+constexpr size_t kMaxDiskCount = 16;
 constexpr uint32_t kMaxArchiveConcurrency = 1'000'000;
 
 /// The variables for a task's rank and the task count. Slurm's are last, because they also reach
@@ -69,6 +70,25 @@ CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, const std
       ->type_name(type_name);
 }
 
+void add_disk_directory_option(CLI::App& app, std::vector<std::filesystem::path>& directories) {
+  const auto assign_values = [&directories](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const auto directory = parse_directory(text);
+      if (!directory) throw CLI::ValidationError("--disk-dir", directory.get_error().to_string());
+      if (std::ranges::count(directories, *directory) == 0) directories.push_back(*directory);
+    }
+    if (directories.size() > kMaxDiskCount)
+      throw CLI::ValidationError("--disk-dir", fmt::format("more than {} values", kMaxDiskCount));
+  };
+  app.add_option_function<std::vector<std::string>>(
+         "--disk-dir", assign_values,
+         "Directory on each node's local SSD; repeat it for more (default: $TMPDIR or /tmp)")
+      ->type_name("DIR")
+      ->expected(1)
+      ->allow_extra_args(false)
+      ->take_all();
+}
+
 void add_settings_options(CLI::App& app, ClusterSettings& settings) {
   add_parsed_option(app, "--nodes", "N", settings.node_count, parse_node_count,
                     "Number of daemons (default: one for each node of the job; 4 if local)");
@@ -82,8 +102,7 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "Limit of each daemon's resident memory (default: 50%)");
   add_parsed_option(app, "--disk", "SIZE", settings.disk, parse_disk_size,
                     "Each daemon's disk space, or 0 for none (default: 80% of the free space)");
-  add_parsed_option(app, "--disk-dir", "DIR", settings.disk_directory, parse_directory,
-                    "Directory on each node's local SSD (default: $TMPDIR or /tmp)");
+  add_disk_directory_option(app, settings.disk_directories);
   add_parsed_option(app, "--mount", "DIR", settings.mount_directory, parse_directory,
                     "Mount point (default: mnt in the state directory)");
   add_parsed_option(app, "--deadline", "DURATION", settings.deadline, parse_duration,

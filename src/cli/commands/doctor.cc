@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
 #include "cli/commands/preload.h"
@@ -190,10 +191,14 @@ class ResourceChecks {
     const Result<NodeStorage> storage =
         prepare_storage(settings_, {}, scratch_->get_cleanup_list());
     if (!storage) return make_failure(storage.get_error(), kFix);
-    if (!storage->disk_file) return {"none, as requested"};
-    const std::string directory = get_disk_parent(settings_);
+    if (storage->disk_files.empty()) return {"none, as requested"};
+    const std::string directory = absl::StrJoin(
+        get_disk_parents(settings_), ", ",
+        [](std::string* text, const std::filesystem::path& path) { *text += path.native(); });
     if (storage->host.is_disk_in_memory) {
-      return {directory + " is a tmpfs, which takes memory", Severity::kWarning, kFix};
+      return {directory + (storage->disk_files.size() == 1 ? " is" : " include") +
+                  " a tmpfs, which takes memory",
+              Severity::kWarning, kFix};
     }
     const uint64_t free_bytes = storage->host.free_disk_bytes / local_node_count_;
     const std::string description =
@@ -218,7 +223,7 @@ class ResourceChecks {
           fmt::format("ask an administrator to {}, or to raise UnkillableStepTimeout", fix)};
     };
     if (resources->disk_bytes >= kSlowExitDiskBytes &&
-        has_synchronous_discard(storage->disk_file)) {
+        std::ranges::any_of(storage->disk_files, has_synchronous_discard, &DiskFile::descriptor)) {
       return make_warning(resources->disk_bytes, "on ext4 without a journal",
                           "mount --disk-dir without 'discard'");
     }

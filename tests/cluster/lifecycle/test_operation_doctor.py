@@ -14,7 +14,11 @@ PR_SET_THP_DISABLE = 41
 
 def run_doctor(store, *options, **run_options):
     """Returns a dictionary from each check's name to its severity and its text."""
-    output = store.run_cli("doctor", *store.get_options(2), *options, **run_options).stdout
+    store_options = store.get_options(2)
+    if "--disk-dir" in options:
+        index = store_options.index("--disk-dir")
+        del store_options[index:index + 2]
+    output = store.run_cli("doctor", *store_options, *options, **run_options).stdout
     findings = re.findall(r"^  (ok|WARN|FAIL) +(.+?)  +(.*(?:\n {4}.*)*)", output, re.MULTILINE)
     return {name: (severity, text) for severity, name, text in findings}
 

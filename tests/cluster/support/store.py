@@ -50,7 +50,8 @@ class Store:
         assert "Sanitizer" not in self.read_logs()
 
     def get_options(self, node_count):
-        """Returns the store options of a small local store. Later options override them."""
+        """Returns the store options of a small local store. Later options override them, but a
+        later `--disk-dir` adds a disk."""
         return [
             *("--launcher", "local", "--interface", "lo", "--nodes", node_count),
             *("--memory", "256M", "--disk", "1G", "--disk-dir", self.directory / "disk"),

@@ -103,6 +103,7 @@ TEST(ArgumentsTest, DaemonPrefersItsOptionsThenTheInnermostLauncher) {
 TEST(ArgumentsTest, LaunchedDaemonGetsEverySetting) {
   const Arguments up = *parse_line(
       "up --nodes 3 --memory 12.5% --disk 0 --disk-dir /ssd --mount /mnt --log-dir /logs "
+      "--disk-dir /second --disk-dir /ssd "
       "--state-dir /state --deadline 1.5s --io-timeout 2m --interface ib0 --ports 70-80 --threads "
       "5 --archive-bandwidth 2GB/s --archive-concurrency 7 --min-nodes 2 --write-behind "
       "--s3-interface eth0 --s3-ports 90-95");
@@ -113,9 +114,9 @@ TEST(ArgumentsTest, LaunchedDaemonGetsEverySetting) {
               FieldsAre(3, 2, 5));
   EXPECT_THAT(settings.memory, FieldsAre(0, 12.5));
   EXPECT_THAT(settings.disk, testing::Optional(FieldsAre(0, 0)));
-  EXPECT_THAT(std::tie(settings.state_directory, settings.mount_directory, settings.disk_directory,
-                       settings.log_directory),
-              FieldsAre("/state", "/mnt", "/ssd", "/logs"));
+  EXPECT_THAT(std::tie(settings.state_directory, settings.mount_directory,
+                       settings.disk_directories, settings.log_directory),
+              FieldsAre("/state", "/mnt", testing::ElementsAre("/ssd", "/second"), "/logs"));
   EXPECT_THAT(std::tie(settings.deadline, settings.io_timeout), FieldsAre(1500ms, 2min));
   EXPECT_TRUE(settings.uses_write_behind);
   EXPECT_THAT(std::tie(settings.interface, settings.ports), FieldsAre("ib0", FieldsAre(70, 80)));
