@@ -45,3 +45,19 @@ times: into shared memory, from there into the arena, into the socket, and out o
 - Fresh memory costs 12-14% of the rate at 1 MiB, and less with smaller calls.
 
 The curve over `--threads`, the run beside busy workers and the FUSE rates have not been measured yet.
+
+## The cost of each byte in the main job
+
+One `perf record` of the main job with 128 projections on 4 daemons of 2 GiB, which had freed no memory. The machine had a load of 140, so
+only the shares are meaningful. They are of all samples; the daemons had 81%.
+
+| Work of the I/O threads | Share |
+|---|---|
+| The kernel's copies from and to sockets and the FUSE device | 7.8% |
+| Zeroing new pages of the arena, which already uses huge pages | 6.1% |
+| `memmove` | 5.4% |
+| CRC32C, in ISA-L's VPCLMULQDQ version | 2.6% |
+
+So fusing the checksum with the copy could gain at most 2.6%. Populating the arena ahead of need would move the zeroing to another thread,
+but not remove it. Neither was built. Bring-up, the start of the stage-in, the final stage-out and teardown took 0.41 of the 4.73 s,
+of which bring-up had 0.30 s.
