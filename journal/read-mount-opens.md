@@ -23,6 +23,8 @@ An `open` or `openat` with `O_RDONLY` and no flag that changes the open, of a re
 |---|---|
 | `fstat`, `lseek(SEEK_END)` and `isatty` would send a request | The mirror answers. The library restores the store's `st_dev` in the kernel's answers |
 | A mapping would not show a later writable mapping on the node | `mmap` maps a temporary descriptor of the main mount, opened by id |
+| A read would not update that mapping with a later writer's unsynced bytes | Such reads go to the kernel, and their GETATTR revalidates the main mount too |
+| A read into a writable mapping would be dropped where it equals an outdated page | It uses a temporary descriptor, unless the offset is shared or the process has record locks |
 | `fchmod`, `fchown`, `futimens` give `EROFS`; `fsync` would miss a later writer | The same temporary descriptor |
 | A lock outlasts its close and its killed holder while the node has another descriptor of the file | See below |
 | `/proc/self/fd` shows an id | [None](bugs/client-read-mount-descriptor-is-visible.md) |

@@ -4,6 +4,7 @@
 
 #include "client/library/file_writer.h"
 #include "client/preload/interpose.h"
+#include "client/preload/read_mount_opens.h"
 #include "client/preload/shared_mappings.h"
 
 namespace mayfly::preload {
@@ -133,17 +134,21 @@ void prepare_inheritance() {
 
 int64_t read_segments(int descriptor, std::span<const iovec> segments,
                       std::optional<int64_t> offset) {
-  for (const iovec& segment : segments) {
-    if (may_overlap_shared_mapping(segment.iov_base, segment.iov_len)) return kUseMount;
-  }
+  const bool fills_mapping = std::ranges::any_of(segments, [](const iovec& segment) {
+    return may_overlap_shared_mapping(segment.iov_base, segment.iov_len);
+  });
   Entry& entry = entries[descriptor];
+  const auto read_at = [&](int64_t position) {
+    return fills_mapping ? read_on_main_mount(entry.file.get_description(), segments, position)
+                         : entry.file.read(segments, position);
+  };
   if (offset) {
     const std::shared_lock lock(entry.file_mutex);
-    return is_entry_current(descriptor) ? entry.file.read(segments, *offset) : kUseMount;
+    return is_entry_current(descriptor) ? read_at(*offset) : kUseMount;
   }
   const std::lock_guard lock(entry.mutex);
   if (entry.offset_user_count > 0 || !is_entry_current(descriptor)) return kUseMount;
-  const int64_t result = entry.file.read(segments, ::lseek(descriptor, 0, SEEK_CUR));
+  const int64_t result = read_at(::lseek(descriptor, 0, SEEK_CUR));
   if (result > 0) ::lseek(descriptor, result, SEEK_CUR);
   return result;
 }

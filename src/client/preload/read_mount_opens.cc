@@ -85,6 +85,17 @@ int open_main_descriptor(int descriptor) {
              : -1;
 }
 
+int64_t read_on_main_mount(const client::MountedFile& file, std::span<const iovec> segments,
+                           int64_t offset) {
+  // The close would release the process's record locks.
+  if (!file.is_on_read_mount || uses_record_locks) return client::kUseMount;
+  const FileDescriptor source(open_on_main_mount(file.identity, O_RDONLY | kDirectOpenFlag));
+  if (!source) return client::kUseMount;
+  const ssize_t result =
+      ::preadv(source.get(), segments.data(), static_cast<int>(segments.size()), offset);
+  return result < 0 ? -errno : result;
+}
+
 void prepare_flock(int descriptor) {
   if (!is_tracked(descriptor) || !client::has_read_mounts()) return;
   const int direct_flag = get_direct_flag();

@@ -20,6 +20,11 @@ std::optional<FileHandle> find_read_handle(const Context& context, const Request
 }
 
 Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer) {
+  // Once a file of the read mount has a writer, the kernel's GETATTR must update its mappings.
+  const auto needs_revalidation = [&] {
+    return request.handle == 0 && !context.cache.export_file(request.file);
+  };
+  if (needs_revalidation()) co_return Reply{kUseMount};
   const std::optional<FileHandle> handle = find_read_handle(context, request);
   if (request.length > std::min<uint64_t>(buffer.size(), kMaxIoSize) ||
       request.offset > kMaxFileSize || !handle ||
@@ -38,8 +43,9 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
   if (request.handle != 0) {
     co_await context.kernel_files.revalidate_after_read(
         *handle, data->length > 0 ? request.offset + data->length : 0);
+    context.cache.export_file(request.file);
   }
-  context.cache.export_file(request.file);
+  if (needs_revalidation()) co_return Reply{kUseMount};
   co_return Reply{.length = data->length};
 }
 

@@ -13,6 +13,7 @@ from support.client import Client, read_file
 from support.expected_failures import require_success
 from support.posix import (KERNEL_VERSION, MIB, map_beyond_end, map_file, open_descriptor,
                            run_in_parallel)
+from support.preload import FAST_PATH_PREFIX
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -171,14 +172,19 @@ def test_concurrent_resizes_and_syncs_of_mapped_files_finish(paths):
     assert (contents[:6], contents.count(b"x")) == (bytes([19] * 6), 19 * 6)
 
 
+on_both_mounts = pytest.mark.parametrize("prefix", [PRELOAD_PREFIX, FAST_PATH_PREFIX],
+                                         ids=["main_mount", "read_mount"])
+
+
 def read_bytes(descriptor, length, offset):
     return os.pread(descriptor, length, offset)
 
 
 @pytest.mark.parametrize("offset", [0, EXTENDED_SIZE], ids=["overwrite", "extension"])
-def test_preloaded_read_updates_a_mapping(directories, paths, offset):
+@on_both_mounts
+def test_preloaded_read_updates_a_mapping(directories, paths, offset, prefix):
     paths[0].write_bytes(b"old")
-    with Client(directories[1], PRELOAD_PREFIX) as reader:
+    with Client(directories[1], prefix) as reader:
         descriptor, address = reader.call(open_mapping, is_writable=False)
         with open_descriptor(paths[0], os.O_WRONLY) as writer:
             assert reader.call(load_bytes, address, 3) == b"old"
@@ -210,9 +216,10 @@ def restore_mapped_bytes(remote_path):
         mapping.flush()
 
 
-def test_preloaded_read_into_an_outdated_page_is_stored(directories, paths):
+@on_both_mounts
+def test_preloaded_read_into_an_outdated_page_is_stored(directories, paths, prefix):
     for name in ("file", "source"):
         (directories[0] / name).write_bytes(b"old")
-    with Client(directories[1], PRELOAD_PREFIX) as client:
+    with Client(directories[1], prefix) as client:
         client.call(restore_mapped_bytes, paths[0])
     assert read_file(paths[2], 0, 3) == b"old"

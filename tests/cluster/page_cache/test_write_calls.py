@@ -227,6 +227,7 @@ def test_appends_of_two_nodes_meet_mapped_reads_of_holes(paths):
             end_time = time.monotonic() + 0.5
             while time.monotonic() < end_time:
                 operation(descriptor)
+        os._exit(0)  # See journal/bugs/tests-forked-children-exit-with-1.md.
 
     paths[0].write_bytes(b"a")
     roles = [(add_hole, 2, os.O_RDWR)]

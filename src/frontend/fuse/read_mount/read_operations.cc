@@ -36,6 +36,9 @@ Task<Result<NodeReply>> ReadOperations::get_attributes(uint64_t node_id, bool is
   // `NodePages` lowers the size with a `stat`.
   if (co_await is_private_call()) co_return make_private_reply(node, is_for_descriptor);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await pages_.revalidate_node(node));
+  // The library's mappings of this descriptor are on the main mount.
+  CO_RETURN_IF_ERROR(
+      co_await page_cache_.revalidate_file(attributes, /*may_have_inode_lock=*/false));
   // Cached pages need no READ. An empty one applies the caller's fence, and fails for damage.
   if (is_for_descriptor) CO_RETURN_IF_ERROR(co_await file_system_.read_file(node->handle, 0, 0));
   co_return NodeReply{node->id, attributes, node->changes != nullptr};
