@@ -41,7 +41,7 @@ does the announcement after 200 ms. Until then the file counts as closed, as it 
 
 All calls of 4 writers on each node, with 47 KB records. They were counted by a temporary log in `Endpoint::serve_frame`.
 
-| Step | Before, 8 and 32 nodes | Growth | Now | Growth |
+| Step | Before, 8 and 32 nodes | Growth | Trial | Growth |
 |---|---|---|---|---|
 | `O_WRONLY`: `fsync` | 40, 608 | 15 | 16, 64 | 4.0 |
 | `O_WRONLY`: write and close, one after another | 275, 1,863 | 6.8 | 193, 772 | 4.0 |
@@ -50,10 +50,16 @@ All calls of 4 writers on each node, with 47 KB records. They were counted by a 
 | `O_RDWR`: write and close, one after another | 392, 3,528 | 9.0 | 359, 3,002 | **8.4** |
 | Open a log, append, close | 429, 3,564 | 8.3 | 313, 1,126 | 3.6 |
 
-The quadratic part was `UpdateMount` alone. A writer now registers whether it can read, and the others are not called.
-That also answers `kFindReaders` without a call.
+The quadratic part was `UpdateMount` alone. A writer now registers whether it can read. That answers `kFindReaders`
+without a call, which was the cost of the `fsync` rows, and write-only mounts get no request for writebacks.
 
-**Still quadratic:** closes that extend the file one after another, beside `O_RDWR` descriptors. Each must raise the
+The trial (commit 21cc5161) also omitted write-only mounts from the round after a close. That was wrong, and
+`test_lock_from_the_end_uses_the_current_size` failed: the kernel resolves a lock from `SEEK_END` with its own size.
+That part is removed. So the `O_RDWR` rows hold, but **the log and the serial `O_WRONLY` closes are quadratic as before**;
+the `O_WRONLY` `fsync` was not counted again. To get the trial's figures, the mount would have to correct such a lock
+from the caller's `struct flock`, and refuse it where /proc hides the call.
+
+**Also quadratic:** closes that extend the file one after another, beside `O_RDWR` descriptors. Each must raise the
 kernel's size on every such node before it returns, because a page fault beyond that size raises `SIGBUS` without a
 request, and FUSE does not report an `mmap`. Concurrent closes share a round, and a file that has its final size needs none.
 
