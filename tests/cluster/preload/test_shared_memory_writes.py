@@ -28,6 +28,9 @@ pytestmark = pytest.mark.sanitizer
 IN_MODIFY = 0x2
 # A process connects at its fifth write.
 UNCONNECTED_WRITE_COUNT = 4
+# From src/client/protocol/protocol.h.
+FIRST_SLOT_OFFSET = 64
+SUBMITTED_STATE = 0
 
 
 @pytest.fixture
@@ -259,15 +262,39 @@ def test_preloaded_watcher_gets_an_event_for_each_write(start_store):
             assert watcher.call(take_events, instance)
 
 
+def find_session_socket():
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            if int(name) > 2 and os.readlink(f"/proc/self/fd/{name}").startswith("socket:"):
+                return int(name)
+
+
 def close_session_socket():
     """Closes it as a program with direct system calls would, after a delay."""
-    def close_sockets():
-        for name in os.listdir("/proc/self/fd"):
-            with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/self/fd/{name}").startswith("socket:"):
-                    ctypes.CDLL("libc.so.6").close(int(name))
+    threading.Timer(0.1, ctypes.CDLL("libc.so.6").close, [find_session_socket()]).start()
 
-    threading.Timer(0.1, close_sockets).start()
+
+def submit_last_request_again():
+    """Stands for a request that has been queued since the last call."""
+    maps = Path("/proc/self/maps").read_text().splitlines()
+    address = int(next(line for line in maps if "mayfly-session" in line).split("-")[0], 16)
+    state = ctypes.c_uint32.from_address(address + FIRST_SLOT_OFFSET)
+    state.value = SUBMITTED_STATE
+    ctypes.c_uint32.from_address(address).value = 1
+    os.write(find_session_socket(), b"\0")
+    wait_until(lambda: state.value != SUBMITTED_STATE)
+
+
+@pytest.mark.parametrize("has_flush, expected", [(False, b"first"), (True, b"later")])
+def test_flush_voids_a_queued_request(client, paths, has_flush, expected):
+    descriptor = client.call(open_writer)
+    client.call(os.pwrite, descriptor, b"first", 0)
+    if has_flush:
+        client.call(os.close, client.call(os.dup, descriptor))
+    with open_descriptor(paths[1], os.O_WRONLY) as remote:
+        os.write(remote, b"later")
+    client.call(submit_last_request_again)
+    assert paths[2].read_bytes() == expected
 
 
 def write_twice(descriptor):
@@ -287,29 +314,49 @@ def test_abandoned_request_does_not_follow_later_writes(start_store):
     assert (store.mounts[1] / "file").read_bytes() == b"later"
 
 
+def receive_duplicate(client, descriptor):
+    address = f"\0mayfly-test-{os.getpid()}"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(address)
+        client.call(send_descriptor, address, descriptor)
+        return socket.recv_fds(receiver, 1, 1)[1][0]
+
+
+def test_flush_waits_for_a_write_in_flight(start_store):
+    """The FLUSH of a process that has not written needs no other node."""
+    store = start_store(2)
+    paused_pid = store.get_node(1)["pid"]
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        descriptor, client_pid = client.call(open_writer), client.call(os.getpid)
+        closer = threading.Thread(target=os.close, args=[receive_duplicate(client, descriptor)])
+        with pause_process(paused_pid):
+            client.start_call(os.pwrite, descriptor, b"first", 0)
+            wait_until(lambda: "futex" in Path(f"/proc/{client_pid}/wchan").read_text())
+            time.sleep(0.7)
+            closer.start()
+            closer.join(0.3)
+            assert closer.is_alive()
+        closer.join()
+        assert client.finish_call() == len(b"first")
+
+
 @pytest.mark.parametrize("stage", ["queued", "in_flight"])
 def test_write_of_a_killed_process_ends_before_it_is_reaped(start_store, stage):
     """A duplicate in this process keeps the handle open, so only the FLUSH can end the write."""
     store = start_store(2)
-    paused_pid = store.get_node(0 if stage == "queued" else 1)["pid"]
-    address = f"\0mayfly-test-{os.getpid()}"
-    with Client(store.mounts[0], PRELOAD_PREFIX) as client, \
-            socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
-        receiver.bind(address)
-        descriptor = client.call(open_writer)
-        client.call(send_descriptor, address, descriptor)
-        duplicate, = socket.recv_fds(receiver, 1, 1)[1]
-        client_pid = client.call(os.getpid)
-        with open(duplicate, "wb", 0):
-            with pause_process(paused_pid):
+    daemon_pids = [store.get_node(rank)["pid"] for rank in range(2)]
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        descriptor, client_pid = client.call(open_writer), client.call(os.getpid)
+        with open(receive_duplicate(client, descriptor), "wb", 0) as duplicate:
+            with pause_process(daemon_pids[0 if stage == "queued" else 1]):
                 client.start_call(os.pwrite, descriptor, b"first", 0)
                 time.sleep(0.2)
                 os.kill(client_pid, signal.SIGKILL)
                 time.sleep(0.3)
                 assert not os.waitid(os.P_PID, client_pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
             client.kill_process()
-            os.pwrite(duplicate, b"retry", 0)
-            wait_until(lambda: count_sessions(store.get_node(0)["pid"]) == 0)
+            os.pwrite(duplicate.fileno(), b"retry", 0)
+            wait_until(lambda: count_sessions(daemon_pids[0]) == 0)
     assert (store.mounts[1] / "file").read_bytes() == b"retry"
 
 
