@@ -19,7 +19,8 @@ State: fixed
   5 ms, 1 of 19,938 misplaced appends got a needless `EIO`.
 - **Failed attempts:** Rarer states (one inspection for each descriptor or size) miss a flag that follows a plain write. Failing
   every hidden append after any change of the kernel's size, even with a measurement at the request's arrival, gave a needless `EIO` for
-  6 of 49. A size that no program writes at would mark every append, but each `stat` replaces it.
+  6 of 49. Counting the size after an ignored load as one of the daemon's failed a third of the test's runs under load; without that, none of
+  120 did. A size that no program writes at would mark every append, but each `stat` replaces it.
 - **Test:** `test_rwf_*` and `test_split_append_*` in `tests/cluster/page_cache/test_write_calls.py`, their hidden forms in
   `test_hidden_calls.py`, and `tests/cluster/scale/test_inspection_counts.py`.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`, `fuse_write_flags` and `fuse_write_update_attr`.

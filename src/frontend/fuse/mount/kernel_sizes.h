@@ -60,9 +60,9 @@ class KernelSizes {
 
     /// These precede the kernel's adoption of `size`.
     void announce_size(uint64_t size) {
+      announced_size_ = size;
       if (size_->append) size_->append->record_announcement(size);
-      size_->minimum = std::min(size_->minimum, size);
-      if (size != size_->expected || !size_->is_confirmed) mark_pending();
+      record_size(size);
     }
     void announce_minimum(uint64_t size) {
       if (size_->append) size_->append->record_announcement(size);
@@ -71,13 +71,21 @@ class KernelSizes {
 
     /// These follow it.
     void confirm_size(uint64_t size) {
-      announce_size(size);
+      // Another size than the announced one is the kernel's own, which has ignored the server's.
+      if (size_->append && announced_size_.value_or(size) == size)
+        size_->append->record_announcement(size);
+      record_size(size);
       size_->expected = size;
       size_->is_confirmed = true;
     }
     void confirm_minimum(uint64_t size) { size_->expected = std::max(size_->expected, size); }
 
    private:
+    void record_size(uint64_t size) {
+      size_->minimum = std::min(size_->minimum, size);
+      if (size != size_->expected || !size_->is_confirmed) mark_pending();
+    }
+
     void mark_pending() {
       if (std::exchange(is_pending_, true)) return;
       ++size_->pending_change_count;
@@ -85,6 +93,7 @@ class KernelSizes {
     }
 
     const std::shared_ptr<KernelSize> size_;
+    std::optional<uint64_t> announced_size_;
     bool is_pending_ = false;
   };
 
