@@ -274,6 +274,7 @@ def test_reads_continue_while_a_process_with_many_open_files_exits(directories, 
         resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
         for path in input_paths:
             assert os.read(os.open(path, os.O_RDONLY), 1) == b"x"
+        os._exit(0)  # See journal/bugs/tests-forked-children-exit-with-1.md.
 
     def make_worker(function, *arguments):
         return lambda: (function(*arguments), time.sleep(0.005))
