@@ -9,12 +9,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
-- [A commit is clean although a file is still open after the close of a duplicate](bugs/checkpoint-duplicate-close-makes-commit-clean.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [A resumed job that numbers a file from a listing replaces an earlier result](bugs/checkpoint-listing-omits-earlier-results.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
-- [A resumed job that recreates or renames a continued result loses its earlier bytes](bugs/checkpoint-recreated-result-lacks-earlier-bytes.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
-- [A commit is clean although a synced file has later stores or `--write-behind` writes](bugs/checkpoint-unacknowledged-writes-leave-commit-clean.md)
 - [A resumed job succeeds without a result that was never closed or synced before a kill](bugs/checkpoint-unsynced-result-is-not-reported.md)
 
 ### Client
@@ -24,6 +22,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
+- [A descriptor of the read mount does not show its path](bugs/client-read-mount-descriptor-is-visible.md)
+- [The lock of a shared descriptor of the read mount outlasts its close](bugs/client-read-mount-lock-ends-late.md)
 - [A subprocess that is killed and reaped at once can make its parent's complete mapped file partial](bugs/client-reaped-subprocess-of-mapper.md)
 - [A complete file is partial if its node dies within a round trip of its close](bugs/client-unmapped-file-is-partial.md)
 
@@ -53,19 +53,20 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
-- [Without the preload library, a `read` that fails after its first bytes returns their count](bugs/mount-plain-read-hides-error.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
 - [A hidden `mkdir`, `mknod`, `symlink` or `link` gives `ESTALE` for a name to which another node has just moved a file](bugs/mount-hidden-call-on-moved-file.md)
 - [`link` from outside the daemon's PID namespace gives `ESTALE` while its source is being replaced](bugs/mount-hidden-link-gives-estale.md)
 - [Lookups from outside the daemon's PID namespace can keep a removed file's space for 10 s](bugs/mount-hidden-lookup-keeps-space.md)
 - [On a cut-off node, a hidden `msync` or `close` of a dirty mapping gives `EIO` 35 s late](bugs/mount-hidden-msync-fails-late.md)
+- [A hidden `RWF_APPEND` can write into a hole, and a hidden `RWF_NOAPPEND` at the old end appends](bugs/mount-hidden-rwf-append-misplaced.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
 - [Before Linux 6.16 and without the preload library, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
 - [Mappings miss another node's sync while their daemon is paused](bugs/mount-paused-node-maps-stale-bytes.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
-- [Without the preload library, `RWF_APPEND` can write into a hole, and `RWF_NOAPPEND` at the old end appends](bugs/mount-rwf-append-misplaced.md)
+- [Without the preload library, a `read` that fails after its first bytes returns their count](bugs/mount-plain-read-hides-error.md)
+- [A mapping of the read mount misses its own node's unsynced writes](bugs/mount-read-mount-mapping-misses-local-writes.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
 - [`msync` drops stores into a range that another node has added with a `write` and not synced](bugs/mount-unsynced-extension-drops-mapped-stores.md)
@@ -77,7 +78,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [Open MPI's session directory can remain in `/tmp`](bugs/operation-open-mpi-session-remains.md)
-- [A step that outlives the store is not checked for lost nodes, and runs no epilog](bugs/operation-step-outlives-its-epilog.md)
 - [Every step waits for a probe of a silently dead node that has no daemon](bugs/operation-step-probes-unused-node.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
 - [A worker without the preload library that Mayfly's `srun` does not start writes to the local disk of an unguarded host](bugs/operation-unwrapped-worker-writes-local-disk.md)
@@ -88,9 +88,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Staging
 
-- [Stage-out changes the mode of an existing sticky directory that the user cannot mark with the setuid bit](bugs/staging-foreign-sticky-directory-changes-mode.md)
+- [A call that hangs in the archive can change a directory's mtime or mode after the stage-out](bugs/staging-call-in-flight-changes-directory.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
-- [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
 
 ## Fixed bugs
 
@@ -118,6 +117,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart lacks a staged-in checkpoint file that was renamed before its writer died](bugs/checkpoint-dead-writer-drops-renamed-input.md)
 - [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
 - [Removed input returned after a checkpoint's manifest had been deleted](bugs/checkpoint-deleted-manifest-restores-removed-input.md)
+- [A commit is clean although a file is still open after the close of a duplicate](bugs/checkpoint-duplicate-close-makes-commit-clean.md)
 - [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
 - [A job whose committed files had been deleted got none of its input there](bugs/checkpoint-emptied-directory-withholds-input.md)
 - [A generation was not committed if a scan met its empty marker before the close](bugs/checkpoint-empty-marker-is-ordered-too-early.md)
@@ -187,6 +187,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
 - [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
 - [A restart sets committed results aside if their directory was removed and created again](bugs/checkpoint-recreated-directory-hides-results.md)
+- [A resumed job that recreates or renames a continued result loses its earlier bytes](bugs/checkpoint-recreated-result-lacks-earlier-bytes.md)
 - [A restart publishes a `_SUCCESS` file that was deleted and created again before its parts](bugs/checkpoint-recreated-success-file-precedes-parts.md)
 - [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
 - [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
@@ -198,6 +199,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A result that is removed after the marker can still miss its commit](bugs/checkpoint-removed-result-misses-commit.md)
 - [An empty directory that is renamed after the marker has neither name](bugs/checkpoint-renamed-empty-directory-is-lost.md)
 - [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
+- [Repeating an interrupted `recover --commit previous` selected the rejected commit](bugs/checkpoint-repeated-selection-is-undone.md)
 - [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
 - [The final report omitted an attempt that had neither a commit nor a report](bugs/checkpoint-report-omits-attempt-without-commit.md)
 - [A resumed job's report omitted earlier attempts, and verified](bugs/checkpoint-report-omits-earlier-attempts.md)
@@ -240,7 +242,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A marker commits a dead writer's torn appends](bugs/checkpoint-torn-append-is-committed.md)
 - [A resumed job that truncated its log never committed](bugs/checkpoint-truncated-log-blocks-resumed-job.md)
 - [An open status file that is truncated in each generation blocks all commits](bugs/checkpoint-truncated-status-file-blocks-commits.md)
+- [A commit is clean although a synced file has later stores or `--write-behind` writes](bugs/checkpoint-unacknowledged-writes-leave-commit-clean.md)
 - [After a commit without a listing of its input, a stage-in brings back removed files](bugs/checkpoint-unlisted-input-restores-removed-files.md)
+- [The closed files of an unpublished directory had `ok` lines in the report](bugs/checkpoint-unpublished-directory-is-reported.md)
 - [A cut that cannot be copied cancels the running commit](bugs/checkpoint-unreadable-cut-cancels-commit.md)
 - [A file that its owner cannot read blocked every restart](bugs/checkpoint-unreadable-file-blocks-restart.md)
 - [A directory with mode 0300 among the archive's results blocks all commits](bugs/checkpoint-unreadable-result-directory-blocks-commits.md)
@@ -264,6 +268,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A checkpoint that was only opened with `O_TRUNC` counted as closed](bugs/client-emptied-checkpoint-committed.md)
 - [A preloaded `read` that failed in part returned a short count, and no call reported the error](bugs/client-failed-read-returns-short-count.md)
 - [An `fallocate` gave a killed writer's file its name](bugs/client-fallocate-clears-killed-writer.md)
+- [Under the preload library, `FIOASYNC` with 0 gives `ENOTTY`](bugs/client-fioasync-gives-enotty.md)
 - [A new, open log blocked commits for 30 s once its preloaded writer had forked](bugs/client-fork-blocks-commit.md)
 - [An `fsync` through a second descriptor did not count as a sync](bugs/client-fsync-through-other-descriptor.md)
 - [`ftruncate` counted as synced, so an empty file replaced the archive's checkpoint](bugs/client-ftruncate-counts-as-synced.md)
@@ -355,6 +360,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
 - [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
 - [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
+- [An interrupted append is repeated after a punched hole, or fails although it stored nothing](bugs/core-interrupted-append-misjudges-its-range.md)
 - [Three nodes that filled up during a pause could not re-protect their first crash](bugs/core-last-members-keep-no-reserve.md)
 - [On the last node, locks that nobody held any more blocked readers](bugs/core-last-node-keeps-released-locks.md)
 - [A listing on the last node hung for the whole I/O timeout](bugs/core-last-node-listing-stall.md)
@@ -439,12 +445,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
 - [A `pread` under a revoked lock is short, and no call reports an error](bugs/mount-fenced-read-is-short.md)
-- [Under the preload library, `FIOASYNC` with 0 gives `ENOTTY`](bugs/client-fioasync-gives-enotty.md)
 - [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
 - [The close of a forked mapper, or of a killed writer after its `fsync`, leaves other nodes' mappings stale](bugs/mount-forked-mapper-updates-no-mount.md)
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
 - [`F_GETLK` reports pid 0 after a partial unlock](bugs/mount-getlk-gives-pid-zero.md)
 - [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
+- [The same `rename` can succeed on several nodes for a file with several links, or beside many other lookups](bugs/mount-hard-link-rename-has-two-winners.md)
 - [A `rename` between hard links changes the paths of their descriptors](bugs/mount-hard-link-rename-moves-descriptors.md)
 - [Under Yama, `O_PATH` and inotify can get a placeholder after a failed call on the file's old name](bugs/mount-hidden-call-gets-placeholder.md)
 - [Outside the daemon's PID namespace, a path that another node replaces can give `ENOENT`](bugs/mount-hidden-open-fails-during-replace.md)
@@ -463,6 +469,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
 - [A new descriptor inherits the `F_OFD_SETLK` locks of a closed one](bugs/mount-ofd-lock-is-inherited.md)
 - [`open` gives `EAGAIN` just as a restarted daemon mounts](bugs/mount-open-gives-eagain-during-restart.md)
+- [An `open` waited 1 s after a `chown` of a file that had just been closed](bugs/mount-open-stalls-after-chown-of-closed-file.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [In the cached mode, a page fault during truncates of two nodes can raise `SIGBUS`](bugs/mount-page-fault-during-resize-raises-sigbus.md)
 - [A partition beyond `--io-timeout` damaged a mapped file whose program made no call](bugs/mount-partition-damages-idle-mapping.md)
@@ -491,6 +498,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
 - [After `truncate`, `SEEK_END` gives the old size](bugs/mount-revalidation-undoes-truncate.md)
 - [`RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored, where `/proc` does not show the call](bugs/mount-rwf-append-ignored.md)
+- [Without the preload library, `RWF_APPEND` can write into a hole, and `RWF_NOAPPEND` at the old end appends](bugs/mount-rwf-append-misplaced.md)
 - [Mappings and `sendfile` missed another node's `fsync` or `truncate`](bugs/mount-sendfile-and-mappings-are-stale.md)
 - [After its own `ftruncate`, a process copies zeros from beyond the end](bugs/mount-sendfile-beyond-truncate.md)
 - [`sendfile` returns old bytes after a `read` has returned the new ones](bugs/mount-sendfile-stale-after-read.md)
@@ -512,6 +520,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A synced store into an outdated page is torn into a value that nobody wrote](bugs/mount-store-tears-outdated-word.md)
 - [Zeros that are stored over another node's append are dropped after a cached write has extended the file](bugs/mount-stored-zeros-are-dropped.md)
 - [The last node reads the bytes from before an acknowledged write of the crashed node](bugs/mount-survivor-reads-stale-pages.md)
+- [`fsync` of a mapped file never returned while its node had the file open on the read mount](bugs/mount-sync-waits-for-read-mount.md)
 - [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
@@ -588,6 +597,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
 - [A step with a closed standard stream or a reset `PATH` failed in the wrapper of `srun`](bugs/operation-srun-wrapper-fails-healthy-steps.md)
 - [Bring-up refused `ulimit -v` and `-d` under which the job had worked](bugs/operation-stack-limit-refuses-working-job.md)
+- [A step that outlives the store is not checked for lost nodes, and runs no epilog](bugs/operation-step-outlives-its-epilog.md)
 - [A step that had lost a node exited with 0, so the job succeeded without that node's results](bugs/operation-step-that-lost-a-node-succeeds.md)
 - [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)
 - [A worker on a rebooted node wrote to the local disk if `--mount` was a symlink](bugs/operation-symlinked-mount-defeats-check.md)
@@ -661,6 +671,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
 - [A report carries a finished job that left an empty directory in its checkpoint](bugs/staging-finished-job-with-empty-directory-is-carried.md)
 - [A commit before the leader's first pass named a pass that does not exist](bugs/staging-first-pass-is-not-committed.md)
+- [Stage-out changes the mode of an existing sticky directory that the user cannot mark with the setuid bit](bugs/staging-foreign-sticky-directory-changes-mode.md)
 - [Recovery failed in an archive that its own uncommitted files filled](bugs/staging-full-archive-blocks-recovery.md)
 - [A resumed job's report lacked the results of an attempt that had ended in a full archive](bugs/staging-full-archive-drops-results-from-report.md)
 - [A retry with a full `$TMPDIR` forgot earlier failures](bugs/staging-full-tmpdir-forgets-failures.md)
@@ -708,6 +719,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job's report omits results that COMMAND staged out and removed](bugs/staging-report-omits-staged-out-and-removed-files.md)
 - [The report or the checksum list replaced a result with the same path](bugs/staging-report-replaces-result.md)
 - [The final stage-out replaced the checkpoint of its own job](bugs/staging-result-replaces-checkpoint.md)
+- [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
 - [A `fence-*` directory remained in a checkpoint after an eviction](bugs/staging-resumed-writer-leaves-fence.md)
 - [A retry removed the warning that a result's earlier contents were moved](bugs/staging-retry-drops-append-warning.md)
 - [`--retry` with a filter dropped the failed lines of what it skipped](bugs/staging-retry-drops-filtered-failures.md)
@@ -767,6 +779,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Seventh review of changed tests](changed-tests-seventh-review.md)
 - [Sixth review of changed tests](changed-tests-sixth-review.md)
 - [Third review of changed tests](changed-tests-third-review.md)
+- [Listing a small directory that is spread over all shards](cheap-listings.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
 - [Checkpoints infer nothing](checkpoint-contract.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
@@ -786,8 +799,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Links that pass heartbeats but not data](degraded-links.md)
 - [Shared locks under a delegation](delegated-locks.md)
 - [Bypassing the page cache before Linux 6.6](direct-descriptors.md)
+- [Creates and unlinks under the kernel's directory lock](directory-locks.md)
 - [The times of a directory](directory-times.md)
 - [The example checks its outputs](example-pipeline.md)
+- [The cost of a call: the event loop, the executor's owner and allocation](executor-ownership.md)
 - [Assumptions about Slurm, Open MPI, FUSE and S3](external-assumptions.md)
 - [Failed disks](failed-disks.md)
 - [The stall of a failover](failover-stall.md)
@@ -815,6 +830,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Keeping resident memory under `--memory`](memory-budget.md)
 - [Metadata protocol: holders, rename and locks](metadata-protocol.md)
 - [Continuing without bad nodes](min-nodes.md)
+- [Paths in the mirror](mirrored-paths.md)
 - [A leader without the archive's mount](mount-handover.md)
 - [The mount's wrong answers](mount-wrong-answers.md)
 - [NFS client caches and leases](nfs-caches.md)
@@ -822,6 +838,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The node's block cache and readahead](node-cache.md)
 - [The roofline of one daemon](node-roofline.md)
 - [Status, the job summary and the node check](operation.md)
+- [Launchers other than srun and Open MPI](other-launchers.md)
 - [Workers that exceed the job's memory](out-of-memory.md)
 - [Overlapped stage-in: pending records at the primaries](overlapped-stage-in.md)
 - [Overlapped stage-out: precopies in one hidden directory](overlapped-stage-out.md)
@@ -831,10 +848,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An independent check of the promises under partial failures](partial-failure-check.md)
 - [Results that may be incomplete](partial-results.md)
 - [Placement](placement.md)
+- [Predicting reads](prefetching.md)
 - [The preload library must not break programs](preload-compatibility.md)
 - [Descriptors of the preload library](preload-descriptors.md)
 - [Checking the promises on real daemons](promise-check.md)
 - [Which failed reads the simulator accepts](read-error-allowance.md)
+- [The library's opens on the read mount](read-mount-opens.md)
+- [The read mount](read-mount.md)
+- [A first open and read in one round trip](reader-grants.md)
 - [Real descriptors, and shared memory only for reads](real-descriptors.md)
 - [Capacity and rebalancing](rebalancing.md)
 - [Precopies that survive the job](recoverable-precopies.md)
@@ -842,11 +863,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Replication](replication.md)
 - [A share of the disks and links for re-protection](reprotection-share.md)
 - [Work for each node, not for each process](request-coalescing.md)
+- [Restoring the results of earlier attempts](restored-results.md)
+- [Round trips of create, write, close, truncate, rename and unlink](round-trips-of-mutations.md)
 - [Objects as files](s3-objects.md)
 - [The S3 server](s3-server.md)
 - [Separate machines](separate-machines.md)
 - [The shared-memory client](shared-memory-client.md)
 - [Programs that use a mapping as shared memory](shared-memory-files.md)
+- [Writes through shared memory](shared-memory-writes.md)
 - [The whole-cluster simulator](simulator.md)
 - [Eight million small files](small-files.md)
 - [Staging sparse files](sparse-staging.md)
@@ -854,6 +878,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Daemons without processor time](starved-daemons.md)
 - [What a node keeps for each of 1,000 peers](state-for-each-peer.md)
 - [The RAM and SSD tiers](storage-tiers.md)
+- [Several SSDs on one node](striped-disks.md)
 - [Updating other nodes' pages at every sync](sync-rounds.md)
 - [Tasks that start in the store](task-directories.md)
 - [The time that a full node takes to exit](teardown-time.md)

@@ -29,7 +29,7 @@ struct TimerId {
 /// One node's source of time, randomness and scheduling. Protocol code uses no other.
 ///
 /// At most one callback of an executor runs at a time, so protocol code ("on the executor") needs
-/// no locks. The daemon runs callbacks on whichever thread received the event, under one mutex,
+/// no locks. The daemon runs callbacks on whichever thread owns the executor at that moment,
 /// and does system calls, copies and checksums outside it. The simulator runs all nodes in one
 /// thread. Methods must be called on the executor unless they say otherwise.
 class Executor {
