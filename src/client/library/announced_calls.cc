@@ -145,8 +145,9 @@ std::optional<int> try_announced_create(int directory, const char* path, int fla
   const std::optional<SplitPath> split = split_store_path(directory, path);
   if (!split || !state.creates.admit_call()) return std::nullopt;
   return run_operation([&] {
-    const bool is_announced =
-        announce_call(*split->mount, {AnnouncedCall::Kind::kCreate}, split->name) == 0;
+    const auto kind =
+        (flags & O_EXCL) != 0 ? AnnouncedCall::Kind::kCreate : AnnouncedCall::Kind::kProbe;
+    const bool is_announced = announce_call(*split->mount, {kind}, split->name) == 0;
     // With O_EXCL the call opens no existing file, such as a FIFO, on which it could block.
     const int result =
         is_announced ? call_kernel(SYS_openat, directory, path, flags | O_EXCL, mode) : kUseMount;

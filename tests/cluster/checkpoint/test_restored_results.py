@@ -64,6 +64,17 @@ def test_libraries_and_scripts_continue_their_files(run_attempt, tmp_path, optio
     assert not (results / ".mayfly-partial").exists()
 
 
+@pytest.mark.parametrize("options", [[], ["--write-behind"]], ids=["preload", "write_behind"])
+def test_announced_creates_continue_or_replace_results(run_attempt, tmp_path, options):
+    """After 16 creates of a process, the library adds O_EXCL to the following ones."""
+    script = """for index in {1..20}; do echo $TEXT > replaced$index; done
+                echo $TEXT >> appended"""
+    run_attempt(script, "1", 0, options)
+    assert "warning" not in run_attempt(script, "2", 0, options)
+    assert read_words(tmp_path, "appended") == ["1", "2"]
+    assert read_words(tmp_path, "replaced20") == ["2"]
+
+
 def test_renamed_and_compressed_files_have_all_rows_and_do_not_return(run_attempt, tmp_path):
     append = "mkdir -p part; for name in rows packed part/rows; do echo $TEXT >> $name; done"
     run_attempt(append, "1", "kill")
@@ -141,6 +152,15 @@ def test_name_that_is_chosen_from_a_listing_replaces_no_result(run_attempt, tmp_
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
                                           reason="a listing omits the earlier results"))
     assert read_words(tmp_path, "part-0") == ["1"]
+
+
+def test_result_that_a_glob_should_have_removed_is_not_found(run_attempt, tmp_path, request):
+    script = "rm -f *.out; [ -f a.out ] || echo $TEXT > a.out"
+    run_attempt(script, "1")
+    run_attempt(script, "2")
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="a listing omits a result that a lookup restores"))
+    assert read_words(tmp_path, "a.out") == ["2"]
 
 
 def test_restarted_node_restores_results(store, run_attempt, tmp_path):

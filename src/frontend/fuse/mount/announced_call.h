@@ -17,6 +17,7 @@ struct AnnouncedCall {
     kNone,    ///< Withdraws an announcement that the system call may not have used.
     kCreate,  ///< An `open` of `name` with O_CREAT and O_EXCL, in any directory.
     kUnlink,  ///< If the announcement succeeds, it has removed the name itself.
+    kProbe,   ///< As `kCreate`, but the library has added O_EXCL; see `OpenOptions::is_probe`.
   };
 
   Kind kind = Kind::kNone;

@@ -2,8 +2,8 @@
 
 namespace mayfly {
 
-void AnnouncedCalls::add_create(pid_t thread, uint64_t handle, std::string name) {
-  calls_[thread] = {.handle = handle, .created_name = std::move(name)};
+void AnnouncedCalls::add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe) {
+  calls_[thread] = {.handle = handle, .created_name = std::move(name), .is_probe = is_probe};
 }
 
 void AnnouncedCalls::add_removal(pid_t thread, uint64_t handle, Removal removal) {
@@ -22,9 +22,14 @@ bool AnnouncedCalls::skips_lookup(pid_t thread, const EntryName& name) {
   }
   const auto call = calls_.find(thread);
   if (call == calls_.end() || call->second.created_name != name.name) return false;
-  calls_.erase(call);
+  call->second.created_name.clear();
   // ENOENT would make the kernel drop its entry, which open files may still use.
   return may_be_cached_ && !may_be_cached_(name);
+}
+
+bool AnnouncedCalls::is_probing(pid_t thread) const {
+  const auto call = calls_.find(thread);
+  return call != calls_.end() && call->second.is_probe;
 }
 
 auto AnnouncedCalls::find_removal(pid_t thread) const -> const Removal* {

@@ -26,7 +26,7 @@ class AnnouncedCalls {
   }
 
   /// An announcement lasts at most as long as the directory `handle` through which it was made.
-  void add_create(pid_t thread, uint64_t handle, std::string name);
+  void add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe);
   void add_removal(pid_t thread, uint64_t handle, Removal removal);
   void remove_call(pid_t thread) { calls_.erase(thread); }
   void remove_handle(uint64_t handle);
@@ -34,12 +34,16 @@ class AnnouncedCalls {
   /// Records a lookup. Returns whether it may answer ENOENT, which the CREATE then verifies.
   bool skips_lookup(pid_t thread, const EntryName& name);
 
+  /// Returns whether the library has added O_EXCL to the create of `thread`.
+  bool is_probing(pid_t thread) const;
+
   const Removal* find_removal(pid_t thread) const;
 
  private:
   struct Call {
     uint64_t handle = 0;
-    std::string created_name;
+    std::string created_name;  ///< Empty after its lookup.
+    bool is_probe = false;
     std::optional<Removal> removal;
   };
 

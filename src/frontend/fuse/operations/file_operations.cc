@@ -46,10 +46,11 @@ Task<Result<Attributes>> FileOperations::revalidate_for_reading(KernelFile file,
 
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
                                                       std::string name, mode_t mode, int flags) {
+  OpenOptions options = make_open_options(flags);
+  options.is_probe = resolver_.get_announced_calls().is_probing(caller.thread);
   resolver_.get_announced_calls().remove_call(caller.thread);
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
   // Another node may have created the file since the kernel's lookup.
-  OpenOptions options = make_open_options(flags);
   options.required_access = get_required_access(flags);
   options.user = caller.user;
   const Result<OpenedFile> opened =

@@ -171,8 +171,9 @@ Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint6
   call.name.back() = '\0';
   EntryName name = {decode_inode_number(call.directory_inode), call.name.data()};
   if (!name.is_valid()) co_return Error{EINVAL};
-  if (call.kind == AnnouncedCall::Kind::kCreate) {
-    announced.add_create(caller.thread, handle, std::move(name.name));
+  if (const bool is_probe = call.kind == AnnouncedCall::Kind::kProbe;
+      is_probe || call.kind == AnnouncedCall::Kind::kCreate) {
+    announced.add_create(caller.thread, handle, std::move(name.name), is_probe);
     co_return IoctlReply();
   }
   if (call.kind != AnnouncedCall::Kind::kUnlink) co_return Error{EINVAL};
