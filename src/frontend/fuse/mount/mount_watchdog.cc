@@ -70,6 +70,19 @@ struct WatchedDescriptors {
   std::array<int, 2> clones = {};
 };
 
+/// Replies ENOTCONN to the requests that wait at the non-blocking `clone`. The end of the
+/// connection would give them ECONNABORTED, although they may have begun after the daemon's exit.
+void fail_queued_requests(int clone) {
+  constexpr int kMaxRequestCount = 1024;
+  constexpr size_t kBufferSize = kMaxIoSize + 4 * kKiB;
+  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
+  for (int count = 0; count < kMaxRequestCount && ::read(clone, buffer.get(), kBufferSize) > 0;
+       ++count) {
+    const fuse_in_header header = parse_message<char>({buffer.get(), kBufferSize}).header;
+    send_message(clone, {.error = -ENOTCONN, .unique = header.unique});
+  }
+}
+
 /// Replies ENOTCONN to all requests until no thread of the daemon has a clone, or `timeout_ms`
 /// passes without a request. Then closes the clones.
 void fail_requests(WatchedDescriptors& watched, int timeout_ms) {
@@ -77,19 +90,16 @@ void fail_requests(WatchedDescriptors& watched, int timeout_ms) {
   for (const int clone : watched.clones) {
     if (::fcntl(clone, F_SETFL, O_NONBLOCK) == 0) descriptors.push_back({clone, POLLIN});
   }
-  constexpr size_t kBufferSize = kMaxIoSize + 4 * kKiB;
-  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kBufferSize);
   while (descriptors.size() > 1 && ::poll(descriptors.data(), descriptors.size(), timeout_ms) > 0 &&
          descriptors[0].revents == 0) {
-    for (const pollfd& device : std::span(descriptors).subspan(1)) {
-      if (::read(device.fd, buffer.get(), kBufferSize) <= 0) continue;
-      const fuse_in_header header = parse_message<char>({buffer.get(), kBufferSize}).header;
-      send_message(device.fd, {.error = -ENOTCONN, .unique = header.unique});
-    }
+    for (const pollfd& device : std::span(descriptors).subspan(1)) fail_queued_requests(device.fd);
     std::erase_if(descriptors,
                   [](const pollfd& device) { return (device.revents & POLLERR) != 0; });
   }
-  for (int& clone : watched.clones) ::close(std::exchange(clone, -1));
+  for (int& clone : watched.clones) {
+    fail_queued_requests(clone);
+    ::close(std::exchange(clone, -1));
+  }
 }
 
 [[noreturn]] void run_watchdog(const std::filesystem::path& directory,
@@ -106,6 +116,9 @@ void fail_requests(WatchedDescriptors& watched, int timeout_ms) {
                            watched.clones[0], watched.clones[1]});
 
   const bool has_daemon_exited = wait_for_hangup(watched.daemon_pipe.get(), supervisor_pipe);
+  for (const int clone : watched.clones) {
+    if (has_daemon_exited && ::fcntl(clone, F_SETFL, O_NONBLOCK) == 0) fail_queued_requests(clone);
+  }
   abort_connection(directory);
   if (has_daemon_exited) fail_requests(watched, kDaemonExitTimeoutMs);
   wait_for_hangup(supervisor_pipe);
