@@ -186,7 +186,8 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
   cluster.get_simulation().run_until([&] { return !program.is_running(); }, 10min);
   // A fault can restart a commit of 14 s just before its end, and the next one outlasts the
   // program.
-  cluster.get_simulation().run_until([&] { return has_committed_during_writes; }, 15s);
+  if (is_archive_slow && has_fault)
+    cluster.get_simulation().run_until([&] { return has_committed_during_writes; }, 15s);
   if (result && !has_committed_during_writes) {
     result = testing::AssertionFailure() << "the last commit has generation " << generation;
   }
