@@ -9,6 +9,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
+- [A resumed job finds a result that its glob should have removed](bugs/checkpoint-glob-misses-restorable-result.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
 - [A resumed job that numbers a file from a listing replaces an earlier result](bugs/checkpoint-listing-omits-earlier-results.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
@@ -98,6 +99,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a leader change, a result's older file type gets its name](bugs/checkpoint-adopted-cut-publishes-older-file-type.md)
 - [After the leader's death, a restart brought back all removed input](bugs/checkpoint-adopted-cut-restores-removed-input.md)
 - [Two alternating markers beside an open log were never committed](bugs/checkpoint-alternating-markers-never-commit.md)
+- [The daemon took the library's `O_EXCL` for the program's](bugs/checkpoint-announced-create-looks-exclusive.md)
 - [A resumed job's report omits an attempt that had no `--report`, or whose report was deleted](bugs/checkpoint-attempt-without-report.md)
 - [A marker is committed with old parts whose new contents are still buffered or mapped](bugs/checkpoint-buffered-parts-keep-old-generation.md)
 - [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
@@ -375,6 +377,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A merge in a full store waits for space that its own later pages would free](bugs/core-merge-keeps-superseded-data.md)
 - [`F_OFD_SETLKW` failed with `EDEADLK` without a deadlock](bugs/core-ofd-lock-false-deadlock.md)
 - [A session whose lock was revoked can open a file until its node learns of the eviction](bugs/core-open-escapes-fence.md)
+- [Many open files make every lookup a miss](bugs/core-open-files-displace-the-cache.md)
 - [A read of a hole in an unlinked file waits for slow writes again and again](bugs/core-orphan-poll-repeats-wait-of-read.md)
 - [An overwrite got `ENOSPC` when re-protection ended](bugs/core-overwrite-fails-at-end-of-reprotection.md)
 - [Small files with patched headers grew when they were copied, so re-protection never ended](bugs/core-patched-files-not-reprotected.md)
@@ -429,6 +432,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
 - [A cut-off node's writable mapping stayed stale if a revalidation of the file was in flight](bugs/mount-busy-isolated-mapping-stays-stale.md)
+- [A call that begins just after the daemon's death gives `ECONNABORTED`](bugs/mount-call-after-death-gives-econnaborted.md)
 - [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
 - [`chown` gives `ESTALE` while `rename` replaces its path](bugs/mount-chown-of-replaced-path-is-stale.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
@@ -772,6 +776,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Writes to a full retired primary whose backup is full too](blocked-handover.md)
 - [Bring-up, control and teardown](bring-up-and-teardown.md)
 - [The caveats, compared with NFS and Lustre](caveats.md)
+- [Eighth review of changed tests](changed-tests-eighth-review.md)
 - [Fifth review of changed tests](changed-tests-fifth-review.md)
 - [Fourth review of changed tests](changed-tests-fourth-review.md)
 - [A review of changed tests](changed-tests-review.md)

@@ -240,7 +240,6 @@ class ArgumentParser {
                  "Continue although the mount path may lead to the disk of an excluded host");
     app.option_defaults()->group("Store");
     add_settings_options(app, get_settings());
-    app.option_defaults()->group("Options");
   }
 
   void add_run_subcommand() {
@@ -318,6 +317,7 @@ class ArgumentParser {
     for (const char* name :
          {"--launcher", "--launcher-command", "--launcher-arg", "--allow-unguarded-hosts"})
       app.get_option(name)->group("");
+    app.option_defaults()->group("Node");
     CLI::Option* rendezvous =
         add_parsed_option(app, "--rendezvous", "HOST:PORT", daemon.rendezvous, parse_address,
                           "Where rank 0 listens; for a restart, the address of any live node");

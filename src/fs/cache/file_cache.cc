@@ -198,6 +198,7 @@ FileRef FileCache::add_reference(FileState& file) {
     unused_text_bytes_ -= count_text_bytes(file);
     file.unlink();
     files_in_use_.push_back(file);
+    ++used_file_count_;
   }
   return {&file, FileReleaser{this}};
 }
@@ -209,6 +210,7 @@ void FileCache::remove_reference(FileState& file) {
   MAYFLY_CHECK(!file.activity || file.activity->mutation_count == 0);
   file.activity.reset();
   file.unlink();
+  --used_file_count_;
   if (file.hold == Hold::kNone && !file.name) {
     MAYFLY_CHECK(file.observer == nullptr);  // No recall could withdraw the observer's copy.
     files_.erase(file.get_id());
@@ -216,7 +218,9 @@ void FileCache::remove_reference(FileState& file) {
   }
   unused_files_.push_back(file);
   unused_text_bytes_ += count_text_bytes(file);
-  while (files_.size() + unused_text_bytes_ / kBytesPerFile > capacity_ && !unused_files_.empty()) {
+  // Open files have their own charge. If they counted here, they could displace every directory.
+  while (files_.size() - used_file_count_ + unused_text_bytes_ / kBytesPerFile > capacity_ &&
+         !unused_files_.empty()) {
     FileState& oldest = unused_files_.front();
     oldest.withdraw_attributes();
     drop_name(oldest);

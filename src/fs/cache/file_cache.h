@@ -148,6 +148,7 @@ class FileCache {
   absl::flat_hash_map<FileId, std::unique_ptr<FileState>> files_;
   absl::flat_hash_map<std::pair<FileId, std::string_view>, FileState*> names_;
   IntrusiveList<FileState> files_in_use_;
+  size_t used_file_count_ = 0;
   IntrusiveList<FileState> unused_files_;
   uint64_t unused_text_bytes_ = 0;  ///< The symlink targets and annotations of `unused_files_`.
   /// All files by the first primary of their inode's shard, so that a failover visits few of them.

@@ -170,7 +170,7 @@ def test_man_page_has_every_subcommand_and_option(moved_prefix):
         ("mayfly --state-dir state do", ["doctor", "down"]),
         ("mayfly run --stage-", ["--stage-in", "--stage-out"]),
         ("mayfly down --stage-", []),
-        ("mayfly up --launcher ", ["auto", "slurm", "mpi", "local"]),
+        ("mayfly up --launcher ", ["auto", "slurm", "mpi", "mpich", "local"]),
         ("mayfly run --checksum ", ["sha256"]),
         ("mayfly --state-dir ", []),
         ("mayfly run -- program --", []),
