@@ -531,6 +531,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Before Enterprise Linux 8.10, a file that is open could show its old bytes after `O_TRUNC`](bugs/mount-truncating-open-keeps-pages.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
 - [With two members, a mapping never showed a write whose `close` had returned during its node's pause](bugs/mount-two-members-keep-stale-mapping.md)
+- [The watchdog waits for its own mount under a library that replaces `close`](bugs/mount-watchdog-waits-for-its-own-mount.md)
 - [A `pwrite` at the end of a shortened file is stored as zeros](bugs/mount-write-stored-as-zeros.md)
 - [A writeback extends a file again after `O_TRUNC`](bugs/mount-writeback-extends-truncated-file.md)
 - [The writeback of an earlier store replaces the mtime that `futimens` has set](bugs/mount-writeback-replaces-mtime.md)
@@ -857,6 +858,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The preload library must not break programs](preload-compatibility.md)
 - [Descriptors of the preload library](preload-descriptors.md)
 - [Checking the promises on real daemons](promise-check.md)
+- [What the faster read and write paths gained, step by step](read-and-write-path-gains.md)
 - [Which failed reads the simulator accepts](read-error-allowance.md)
 - [The library's opens on the read mount](read-mount-opens.md)
 - [The read mount](read-mount.md)

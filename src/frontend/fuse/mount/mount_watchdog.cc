@@ -6,6 +6,7 @@
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
@@ -19,6 +20,14 @@
 
 namespace mayfly {
 namespace {
+
+/// Calls `function` with an O_PATH descriptor of `directory`, or with -1.
+void use_directory(const std::filesystem::path& directory, const auto& function) {
+  const int descriptor = ::open(directory.c_str(), O_PATH | O_CLOEXEC);
+  function(descriptor);
+  // A preloaded library's `close` may call `fstat`, whose request only the watchdog could answer.
+  if (descriptor >= 0) ::syscall(SYS_close, descriptor);
+}
 
 /// Returns the device number of `path`, or 0 on failure.
 dev_t get_device_number(const std::filesystem::path& path) {
@@ -58,8 +67,9 @@ void abort_connection(const std::filesystem::path& directory) {
       fmt::format("/sys/fs/fuse/connections/{}/abort", minor(get_device_number(directory))));
   if (control << 1 << std::flush) return;
   // Without fusectl only root can abort. The open descriptor makes the unmount itself fail.
-  const FileDescriptor root(::open(directory.c_str(), O_PATH | O_CLOEXEC));
-  if (root) ::umount2(directory.c_str(), MNT_FORCE);
+  use_directory(directory, [&](int root) {
+    if (root >= 0) ::umount2(directory.c_str(), MNT_FORCE);
+  });
 }
 
 /// The read ends of the watchdog's pipes, and its `FuseConnection::clone` descriptors.
@@ -79,7 +89,9 @@ void fail_queued_requests(int clone) {
   for (int count = 0; count < kMaxRequestCount && ::read(clone, buffer.get(), kBufferSize) > 0;
        ++count) {
     const fuse_in_header header = parse_message<char>({buffer.get(), kBufferSize}).header;
-    send_message(clone, {.error = -ENOTCONN, .unique = header.unique});
+    // After a failed INIT, the kernel would give ECONNREFUSED.
+    if (header.opcode != FUSE_INIT)
+      send_message(clone, {.error = -ENOTCONN, .unique = header.unique});
   }
 }
 
@@ -138,10 +150,11 @@ void fail_requests(WatchedDescriptors& watched, int timeout_ms) {
 }  // namespace
 
 std::filesystem::path resolve_mount_path(const std::filesystem::path& directory) {
-  const FileDescriptor root(::open(directory.c_str(), O_PATH | O_CLOEXEC));
   std::error_code error;
-  const std::filesystem::path path =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root.get()), error);
+  std::filesystem::path path;
+  use_directory(directory, [&](int root) {
+    path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root), error);
+  });
   return error ? directory : path;
 }
 
