@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cstddef>
 #include <memory>
@@ -17,9 +19,10 @@ class Mapping {
 
   /// On failure the mapping is empty, and errno has the cause.
   Mapping(int descriptor, int protection) {
-    struct statx status = {};  // glibc has `fstat` only since 2.33.
-    if (::statx(descriptor, "", AT_EMPTY_PATH, STATX_SIZE, &status) != 0) return;
-    const auto size = static_cast<size_t>(status.stx_size);
+    // The preload library's `fstat` would need too much of a signal handler's stack.
+    struct stat status = {};
+    if (::syscall(SYS_fstat, descriptor, &status) != 0) return;
+    const auto size = static_cast<size_t>(status.st_size);
     void* const address = ::mmap(nullptr, size, protection, MAP_SHARED, descriptor, 0);
     if (address == MAP_FAILED) return;
     ::madvise(address, size, MADV_DONTFORK);
