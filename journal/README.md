@@ -830,6 +830,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Keeping 1,000 nodes from overloading their leader](leader-overload.md)
 - [What became of the testers' leads](leads.md)
 - [Placing data on its writer's node, and reading from backups](local-placement.md)
+- [The main job on 256 machines](main-job-on-256-machines.md)
 - [Many waiters for one lock](lock-queues.md)
 - [Locks and unlinked files of a silent node](lock-revocation.md)
 - [Membership](membership.md)

@@ -58,6 +58,7 @@ class PhaseRunner {
                           status.get_error().to_string());
       }
     }
+    report_.lost_nodes = ranks_.get_lost_nodes();
     return report_;
   }
 
@@ -70,14 +71,14 @@ class PhaseRunner {
   Status run_phase(const std::string& name) {
     const uint64_t phase_index = report_.phases.size();
     report_.phases.push_back({name});
-    const TimePoint start_time = Clock::now();
+    phase_start_time_ = Clock::now();
     for (uint64_t index = 0; index < ranks_.get_rank_count(); ++index) {
       send_assignment({.phase_index = phase_index,
                        .rank = ranks_.get_rank(index),
                        .reports_midpoint = index == 0 && name == options_.midpoint_phase});
     }
     while (!pending_.empty()) {
-      const auto event = server_.wait_for_event(start_time + options_.phase_timeout);
+      const auto event = server_.wait_for_event(phase_start_time_ + options_.phase_timeout);
       if (event.get_code() == ETIMEDOUT) {
         return make_error(ETIMEDOUT, "ranks unfinished after --phase-timeout {}: {}",
                           options_.phase_timeout.count(),
@@ -86,7 +87,7 @@ class PhaseRunner {
       RETURN_IF_ERROR(event);
       RETURN_IF_ERROR(handle_event(*event));
     }
-    report_.phases.back().wall_time = Clock::now() - start_time;
+    report_.phases.back().wall_time = Clock::now() - phase_start_time_;
     return {};
   }
 
@@ -115,7 +116,12 @@ class PhaseRunner {
     const auto entry = pending_.extract(completion.rank_index);
     if (!entry) return make_error(EPROTO, "rank {} completed twice", completion.rank_index);
     report_.phases.back().statistics.merge(completion.statistics);
-    if (completion.error.empty()) return {};
+    if (completion.error.empty()) {
+      if (entry.mapped().assignment.retry_step_limit == 0) {
+        report_.phases.back().survivor_time = Clock::now() - phase_start_time_;
+      }
+      return {};
+    }
     if (!completion.is_mount_failure) {
       return make_error(EIO, "rank {}: {}", completion.rank_index, completion.error);
     }
@@ -130,8 +136,8 @@ class PhaseRunner {
 
   Status handle_node_loss(uint64_t node_index, const std::string& cause) {
     const std::string& directory = ranks_.get_directory(node_index);
-    const Status status = options_.tolerates_node_loss
-                              ? ranks_.mark_node_lost(node_index)
+    const Status status = options_.max_lost_node_count > 0
+                              ? ranks_.mark_node_lost(node_index, options_.max_lost_node_count)
                               : make_error(EIO, "--tolerate-node-loss is not set");
     if (!status) {
       return make_error(EIO, "lost node {} ({}), and {}: {}", node_index, directory,
@@ -156,6 +162,7 @@ class PhaseRunner {
   const CoordinatorOptions& options_;
   RankTable ranks_;
   RunReport report_;
+  TimePoint phase_start_time_;
   std::map<uint64_t, PendingAssignment> pending_;  ///< By rank index.
   bool has_reached_midpoint_ = false;
 };

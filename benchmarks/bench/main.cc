@@ -79,8 +79,8 @@ void add_rank_options(CLI::App& command, Arguments& arguments) {
 }
 
 void add_fault_options(CLI::App& command, GroupOptions& group) {
-  command.add_flag("--tolerate-node-loss", group.coordinator.tolerates_node_loss,
-                   "Move the ranks of one lost node to the surviving nodes");
+  command.add_flag("--tolerate-node-loss", group.coordinator.max_lost_node_count,
+                   "Move the ranks of one lost node, or with =N of N, to the surviving nodes");
   auto* phase = command.add_option("--midpoint-phase", group.coordinator.midpoint_phase,
                                    "Phase in which --midpoint-command starts");
   auto* shell_command = command.add_option("--midpoint-command", group.midpoint_command,

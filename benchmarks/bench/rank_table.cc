@@ -39,20 +39,26 @@ std::optional<uint64_t> RankTable::find_node(ConnectionId connection) const {
   return entry->second;
 }
 
-Status RankTable::mark_node_lost(uint64_t node_index) {
-  if (lost_node_ && lost_node_ != node_index) {
-    return make_error(EIO, "node {} ({}) is lost already", *lost_node_, get_directory(*lost_node_));
+Status RankTable::mark_node_lost(uint64_t node_index, uint64_t max_lost_count) {
+  if (lost_nodes_.contains(node_index)) return {};
+  if (lost_nodes_.size() == max_lost_count) {
+    return make_error(EIO, "node {} is lost already", fmt::join(lost_nodes_, " and node "));
   }
-  const uint64_t survivor_count = nodes_.size() - 1;
+  std::vector<uint64_t> survivors;
+  for (uint64_t distance = 1; distance < nodes_.size(); ++distance) {
+    const uint64_t index = (node_index + distance) % nodes_.size();
+    if (!lost_nodes_.contains(index)) survivors.push_back(index);
+  }
+  const uint64_t survivor_count = survivors.size();
   if (survivor_count == 0) return make_error(EIO, "no node survives");
-  lost_node_ = node_index;
+  lost_nodes_.insert(node_index);
 
   uint64_t moved_count = 0;
   for (ConnectionId& executor : executors_) {
     if (find_node(executor) != node_index) continue;
     // Start opposite the lost node: on its neighbours, writer and reader would share a cache.
-    const uint64_t distance = 1 + (survivor_count / 2 + moved_count) % survivor_count;
-    const auto& workers = nodes_[(node_index + distance) % nodes_.size()].workers;
+    const auto& workers =
+        nodes_[survivors[(survivor_count / 2 + moved_count) % survivor_count]].workers;
     executor = workers[moved_count / survivor_count % workers.size()];
     ++moved_count;
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,9 +33,11 @@ class RankTable {
     return nodes_[node_index].directory;
   }
 
-  /// Spreads the node's ranks over the other nodes. Idempotent. Fails if another node is lost
-  /// already, or if there is no other.
-  Status mark_node_lost(uint64_t node_index);
+  const std::set<uint64_t>& get_lost_nodes() const { return lost_nodes_; }
+
+  /// Spreads the node's ranks over the surviving nodes. Idempotent. Fails if `max_lost_count` other
+  /// nodes are lost already, or if none survives.
+  Status mark_node_lost(uint64_t node_index, uint64_t max_lost_count);
 
  private:
   struct Node {
@@ -46,7 +49,7 @@ class RankTable {
   std::map<ConnectionId, uint64_t> node_indexes_;
   std::vector<ConnectionId> executors_;
   uint64_t node_stride_ = 1;
-  std::optional<uint64_t> lost_node_;
+  std::set<uint64_t> lost_nodes_;
 };
 
 }  // namespace mayfly::bench

@@ -51,7 +51,8 @@ std::string format_json(const RunReport& report) {
   Json json = {{"workload", report.workload},
                {"ranks", report.rank_count},
                {"nodes", report.node_count},
-               {"lost_node", nullptr}};
+               {"lost_node", nullptr},
+               {"lost_nodes", report.lost_nodes}};
   if (const auto& loss = report.node_loss) {
     json["lost_node"] = {{"index", loss->node_index},
                          {"directory", loss->directory},
@@ -61,6 +62,7 @@ std::string format_json(const RunReport& report) {
   for (const PhaseReport& phase : report.phases) {
     json["phases"].push_back({{"name", phase.name},
                               {"seconds", to_seconds(phase.wall_time)},
+                              {"survivor_seconds", to_seconds(phase.survivor_time)},
                               {"operations", phase.statistics.operation_count},
                               {"bytes", phase.statistics.byte_count},
                               {"operations_per_second", get_operation_rate(phase)},

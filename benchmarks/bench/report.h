@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ struct PhaseReport {
   std::string name;
   Duration wall_time{};  ///< From the first assignment to the slowest rank's completion.
   Statistics statistics;
+  Duration survivor_time{};  ///< As `wall_time`, without the ranks that repeated work.
 };
 
 struct NodeLoss {
@@ -28,7 +30,8 @@ struct RunReport {
   uint64_t rank_count = 0;
   uint64_t node_count = 0;
   std::vector<PhaseReport> phases;
-  std::optional<NodeLoss> node_loss;
+  std::optional<NodeLoss> node_loss;  ///< The first one.
+  std::set<uint64_t> lost_nodes;
 };
 
 /// Returns a table with a row for each phase. Its last line is the total wall time.

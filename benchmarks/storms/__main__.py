@@ -60,6 +60,10 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--projection-size", default="3750000", help="the mean")
     group.add_argument("--slab-reads", type=int, default=512, help="of each process")
     group.add_argument("--checkpoint-size", default="1MB", help="of each process")
+    group.add_argument("--fault-command", metavar="SHELL",
+                       help="host 0 runs it halfway through writing the intermediates; it must "
+                            "end --lost-nodes other machines, and print nothing to stdout")
+    group.add_argument("--lost-nodes", type=int, default=1, help="with --fault-command")
 
     group = parser.add_argument_group("node-death and reprotection")
     group.add_argument("--victim", type=int, default=0, help="a rank; 0 is the consensus leader")
@@ -88,6 +92,9 @@ def check_arguments(parser: argparse.ArgumentParser, arguments: argparse.Namespa
         parser.error("raw-tcp needs --hosts of at least 2")
     if arguments.storm == "node-death" and arguments.hosts not in (1, arguments.nodes):
         parser.error(f"node-death needs --hosts 1 or {arguments.nodes}, not {arguments.hosts}")
+    if arguments.fault_command and (arguments.hosts != arguments.nodes or arguments.repeats != 1):
+        parser.error(f"--fault-command needs --hosts {arguments.nodes} and --repeats 1, not "
+                     f"{arguments.hosts} and {arguments.repeats}")
     if arguments.storm == "reprotection":
         if arguments.hosts != arguments.nodes:
             parser.error(f"reprotection needs --hosts {arguments.nodes}, not {arguments.hosts}")
@@ -110,7 +117,8 @@ def run_storm(hosts: Hosts, arguments: argparse.Namespace, store_arguments: list
     elif arguments.storm == "main-job":
         run_main_job(hosts, store, MainJobOptions(
             arguments.processes, arguments.projections, arguments.projection_size,
-            arguments.slab_reads, arguments.checkpoint_size, not arguments.no_preload))
+            arguments.slab_reads, arguments.checkpoint_size, not arguments.no_preload,
+            arguments.fault_command, arguments.lost_nodes))
     elif arguments.storm == "node-death":
         run_node_death(hosts, store, NodeDeathOptions(
             arguments.victim, arguments.fill, arguments.steady_seconds, arguments.clock_skew,

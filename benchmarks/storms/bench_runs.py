@@ -12,21 +12,31 @@ from .hosts import BENCH_PORT_OFFSET, Hosts
 from .report import report_measurement
 from .store import Store
 
-REPORTED_KEYS = ("seconds", "operations_per_second", "mib_per_second", "p99_us", "max_us")
+REPORTED_KEYS = ("seconds", "survivor_seconds", "operations_per_second", "mib_per_second",
+                 "p99_us", "max_us")
 
 
-def run_bench(hosts: Hosts, arguments: Sequence[str], uses_preload: bool) -> None:
-    """Collective. Reports each phase. mayfly-bench fails on any error or wrong byte."""
+def run_bench(hosts: Hosts, arguments: Sequence[str], uses_preload: bool,
+              peer_timeout: str = "2m") -> list[int]:
+    """Collective. Reports each phase. mayfly-bench fails on any error or wrong byte.
+
+    Returns the indexes of the lost nodes on host 0, and otherwise an empty list.
+    """
     command = [*([EXECUTABLE, "exec", "--"] if uses_preload else []),
                str(BUILD_DIRECTORY / "bin/mayfly-bench"), *arguments, "--json",
-               "--peer-timeout=2m", "--startup-timeout=2m", "--phase-timeout=3m"]
+               f"--peer-timeout={peer_timeout}", "--startup-timeout=2m", "--phase-timeout=3m"]
     if hosts.count > 1:
         host, port = hosts.coordinator
-        command += [f"--coordinator={host}:{port + BENCH_PORT_OFFSET}", f"--group={hosts.index}",
-                    f"--groups={hosts.count}"]
+        command += [f"--coordinator={host}:{port + BENCH_PORT_OFFSET}",
+                    f"--group={hosts.surviving_indexes.index(hosts.index)}",
+                    f"--groups={len(hosts.surviving_indexes)}"]
     output = subprocess.check_output(command)
-    for phase in json.loads(output)["phases"] if hosts.index == 0 else []:
+    if hosts.index != 0:
+        return []
+    report = json.loads(output)
+    for phase in report["phases"]:
         report_measurement(hosts, phase["name"], **{key: phase[key] for key in REPORTED_KEYS})
+    return list(report["lost_nodes"])
 
 
 def get_worker_arguments(store: Store, processes_per_node: int) -> list[str]:
@@ -34,11 +44,11 @@ def get_worker_arguments(store: Store, processes_per_node: int) -> list[str]:
             f"--processes={processes_per_node * len(store.local_ranks)}"]
 
 
-def get_request_counts(store: Store) -> list[int]:
-    """Collective. Returns the count of each node on host 0, and otherwise an empty list."""
+def get_request_counts(store: Store) -> dict[int, int]:
+    """Collective. Returns the count of each rank that answers on host 0, and otherwise none."""
     nodes = store.get_status()["nodes"] if store.hosts.index == 0 else []
     store.hosts.wait_for_all()
-    return [node["requests_served"] for node in nodes]
+    return {node["rank"]: node["requests_served"] for node in nodes if "requests_served" in node}
 
 
 @contextmanager
@@ -46,8 +56,9 @@ def report_request_balance(store: Store, name: str) -> Iterator[None]:
     """Collective."""
     before = get_request_counts(store)
     yield
-    counts = [end - begin for begin, end in zip(before, get_request_counts(store))]
-    if any(counts):
-        mean = statistics.fmean(counts)
+    counts = {rank: count - before[rank] for rank, count in get_request_counts(store).items()}
+    if any(counts.values()):
+        mean = statistics.fmean(counts.values())
+        busiest_rank = max(counts, key=counts.__getitem__)
         report_measurement(store.hosts, f"requests-{name}", mean=mean,
-                           max_over_mean=max(counts) / mean)
+                           max_over_mean=counts[busiest_rank] / mean, busiest_rank=busiest_rank)

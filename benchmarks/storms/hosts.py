@@ -3,7 +3,7 @@
 import json
 import socket
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import ExitStack
 from io import BufferedRWPair
 from typing import Any
@@ -52,6 +52,7 @@ class Hosts:
                  cleanup: ExitStack) -> None:
         self.index = index
         self.count = count
+        self.surviving_indexes = list(range(count))
         self.coordinator = coordinator
         self.local_address = "127.0.0.1"  # At which the other hosts reach this one.
         self._cleanup = cleanup
@@ -97,6 +98,12 @@ class Hosts:
     def exclude_host(self, index: int) -> None:
         """Continues without host `index`, which is not 0 and makes no further call."""
         self._streams.pop(index, None)
+
+    def exclude_lost_hosts(self, indexes: Collection[int]) -> None:
+        """Collective among the survivors. Only host 0's `indexes` count."""
+        for index in indexes if self.index == 0 else []:
+            self.exclude_host(index)
+        self.surviving_indexes = self.all_gather(self.index)
 
     def _accept_hosts(self) -> None:
         with socket.create_server(self.coordinator, backlog=self.count) as listener:

@@ -14,9 +14,11 @@ from pathlib import Path
 from .bench_runs import get_worker_arguments, report_request_balance, run_bench
 from .hosts import ARCHIVE_PORT_OFFSET, Hosts
 from .report import report_measurement
-from .store import Store, StoreOptions, start_store
+from .store import Store, StoreOptions, StormFailure, start_store
 
 ARCHIVE_PROCESSES_PER_HOST = 4
+# The workers of a silent machine repeat their phase elsewhere after this time.
+FAULT_PEER_TIMEOUT = "15s"
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,8 @@ class MainJobOptions:
     slab_read_count: int  # Of each process.
     checkpoint_size: str  # Of each process.
     uses_preload: bool
+    fault_command: str | None  # Host 0 runs it halfway through writing the intermediates.
+    lost_node_count: int  # That the command causes.
 
 
 @contextmanager
@@ -57,6 +61,24 @@ def run_staging_command(store: Store, name: str, source: str, destination: str) 
         report_measurement(store.hosts, name, seconds=time.monotonic() - start_time)
 
 
+def run_workers(store: Store, dataset: list[str], options: MainJobOptions) -> None:
+    """Collective. Afterwards the run continues without the hosts of lost nodes."""
+    arguments = ["run", *get_worker_arguments(store, options.processes_per_node), *dataset,
+                 f"--slab-reads={options.slab_read_count}",
+                 f"--checkpoint-size={options.checkpoint_size}"]
+    if not options.fault_command:
+        run_bench(store.hosts, arguments, options.uses_preload)
+        return
+    arguments += [f"--tolerate-node-loss={options.lost_node_count}",
+                  "--midpoint-phase=write-intermediates",
+                  f"--midpoint-command={options.fault_command}"]
+    lost_indexes = run_bench(store.hosts, arguments, options.uses_preload, FAULT_PEER_TIMEOUT)
+    if store.hosts.index == 0 and len(lost_indexes) != options.lost_node_count:
+        raise StormFailure(f"the workers lost hosts {lost_indexes}, "
+                           f"expected {options.lost_node_count} hosts")
+    store.hosts.exclude_lost_hosts(lost_indexes)
+
+
 def run_main_job(hosts: Hosts, store_options: StoreOptions, options: MainJobOptions) -> None:
     dataset = [f"--projections={options.projections_per_node * store_options.node_count}",
                f"--projection-size={options.projection_size}"]
@@ -68,11 +90,8 @@ def run_main_job(hosts: Hosts, store_options: StoreOptions, options: MainJobOpti
                                ready_seconds=store.ready_seconds)
             run_staging_command(store, "stage-in", f"{archive}/raw", "/raw")
             with report_request_balance(store, "workers"):
-                run_bench(hosts, ["run", *get_worker_arguments(store, options.processes_per_node),
-                                  *dataset, f"--slab-reads={options.slab_read_count}",
-                                  f"--checkpoint-size={options.checkpoint_size}"],
-                          options.uses_preload)
+                run_workers(store, dataset, options)
             run_staging_command(store, "stage-out", "/results", f"{archive}/results")
-            store.check_eviction_count(0)
+            store.check_eviction_count(options.lost_node_count if options.fault_command else 0)
             report_measurement(hosts, "teardown", seconds=store.tear_down())
         run_bench(hosts, ["check", str(archive), *archive_arguments], uses_preload=False)

@@ -1,7 +1,9 @@
 """Small versions of benchmarks.storms, which fails on any error, eviction or leftover."""
 
 import json
+import os
 import secrets
+import shlex
 import subprocess
 import sys
 
@@ -12,10 +14,11 @@ from tools.fault_cluster.node import REPOSITORY_ROOT
 TIMEOUT_SECONDS = 400
 
 
-def start_storm(command_line, *store_options):
+def start_storm(command_line, *store_options, **popen_options):
     return subprocess.Popen(
-        [sys.executable, "-m", "benchmarks.storms", *command_line.split(), "--", "--interface=lo",
-         *store_options], cwd=REPOSITORY_ROOT, stdout=subprocess.PIPE, text=True)
+        [sys.executable, "-m", "benchmarks.storms", *shlex.split(command_line), "--",
+         "--interface=lo", *store_options],
+        cwd=REPOSITORY_ROOT, stdout=subprocess.PIPE, text=True, **popen_options)
 
 
 def read_measurements(process):
@@ -45,6 +48,23 @@ def test_main_job_with_one_command_for_each_node(tmp_path):
                          "--memory=256M", "--disk=0") for index in range(3)]
     measurements = [read_measurements(host) for host in hosts][0]
     assert {"stage-in", "read-slabs", "stage-out", "read-results"} <= measurements.keys()
+
+
+def test_main_job_outlives_a_host(tmp_path):
+    (tmp_path / "secret").write_text(secrets.token_hex())
+
+    def start_host(index, fault_command):
+        return start_storm(f"main-job --nodes 4 --hosts 4 --host-index {index} --processes 2 "
+                           "--projections 32 --projection-size 200kB --slab-reads 50 "
+                           f"--coordinator 127.0.0.1:23030 --secret-file {tmp_path}/secret "
+                           f"--fault-command '{fault_command}'", "--memory=256M", "--disk=0",
+                           start_new_session=True, env={**os.environ, "TMPDIR": str(tmp_path)})
+
+    victim = start_host(2, "false")
+    survivors = [start_host(index, f"kill -KILL -{victim.pid}") for index in (0, 1, 3)]
+    measurements = [read_measurements(host) for host in survivors][0]
+    victim.communicate(timeout=TIMEOUT_SECONDS)
+    assert "read-results" in measurements
 
 
 def test_node_death_with_one_command_for_each_node(tmp_path):

@@ -75,7 +75,7 @@ class CoordinatorTest : public testing::Test {
   const Workload workload = {.description = "test", .phases = {{"first"}, {"second"}}};
   const Completion mount_failure = {.error = "dead", .failed_step = 5, .is_mount_failure = true};
   CoordinatorOptions options = {
-      .group_count = kNodeCount, .local_process_count = kRanksPerNode, .tolerates_node_loss = true};
+      .group_count = kNodeCount, .local_process_count = kRanksPerNode, .max_lost_node_count = 1};
   FakeWorkers workers;
 };
 
@@ -117,7 +117,7 @@ TEST_F(CoordinatorTest, DisconnectionRepeatsThePhaseOnAnotherNode) {
 }
 
 TEST_F(CoordinatorTest, NodeLossFailsWithoutTheOption) {
-  options.tolerates_node_loss = false;
+  options.max_lost_node_count = 0;
   workers.replies[2] = mount_failure;
   EXPECT_THAT(run_and_get_error(), HasSubstr("--tolerate-node-loss"));
 }
@@ -125,6 +125,16 @@ TEST_F(CoordinatorTest, NodeLossFailsWithoutTheOption) {
 TEST_F(CoordinatorTest, SecondNodeLossFails) {
   workers.replies = {{2, mount_failure}, {4, mount_failure}};
   EXPECT_THAT(run_and_get_error(), HasSubstr("is lost already"));
+}
+
+TEST_F(CoordinatorTest, RanksOfTwoLostNodesMoveToTheSurvivors) {
+  options.max_lost_node_count = 2;
+  workers.replies = {{2, mount_failure}, {4, mount_failure}};
+  const RunReport report = *run_coordinator();
+  EXPECT_THAT(report.lost_nodes, testing::ElementsAre(1, 2));
+  for (const auto& [rank, delivery] : workers.last_deliveries[1]) {
+    EXPECT_FALSE(report.lost_nodes.contains(delivery.connection / kRanksPerNode)) << rank;
+  }
 }
 
 TEST_F(CoordinatorTest, WrongByteFailsEvenOnTheLostNode) {
