@@ -3,9 +3,12 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
+#include <tuple>
 
 #include "cluster/placement/failure_domains.h"
+#include "daemon/fast_networks.h"
 #include "daemon/first_start.h"
 #include "daemon/launcher_loss.h"
 #include "daemon/mount_block.h"
@@ -192,6 +195,7 @@ class BringUp {
                      call_server(*options_.launch_monitor, secret_, request,
                                  {settings_.deadline, settings_.deadline, interrupt_descriptor_}));
     deadline_ = get_steady_time() + location.remaining_ms * 1ms;
+    fast_monitor_addresses_ = location.fast_monitor_addresses;
     return location.address;
   }
 
@@ -260,13 +264,36 @@ class BringUp {
     server_ = {.settings = settings_, .rank = options_.rank};
   }
 
+  /// Sets `server_.roster`, and moves the data process's listeners to the network in it.
+  Status register_rank() {
+    Registration registration{server_.transport_listener.address.to_string(),
+                              get_local_host_name(),
+                              format_shared_options(settings_),
+                              settings_.mount_directory,
+                              location_.domain_name,
+                              location_.switch_name};
+    std::map<std::string, std::pair<Listener, Listener>> fast_listeners;
+    for (const std::string& host :
+         probe_fast_networks(fast_monitor_addresses_, server_.transport_listener.address.host,
+                             secret_, interrupt_descriptor_)) {
+      std::string& address = registration.fast_addresses.emplace_back();
+      if (host.empty()) continue;
+      Result<Listener> transport = open_listener(host, settings_.ports);
+      Result<Listener> control = open_listener(host, settings_.ports);
+      if (!transport || !control) continue;
+      address = transport->address.to_string();
+      fast_listeners[address] = {*std::move(transport), *std::move(control)};
+    }
+    ASSIGN_OR_RETURN(server_.roster, rendezvous_->register_rank(registration));
+    if (auto entry = fast_listeners.extract(server_.roster.addresses[options_.rank.value])) {
+      std::tie(server_.transport_listener, server_.control_listener) = std::move(entry.mapped());
+    }
+    return {};
+  }
+
   Status start_with_roster(const Address& address) {
     RETURN_IF_ERROR(share_failure(check_node(address)));
-    ASSIGN_OR_RETURN(server_.roster,
-                     rendezvous_->register_rank(
-                         {server_.transport_listener.address.to_string(), get_local_host_name(),
-                          format_shared_options(settings_), settings_.mount_directory,
-                          location_.domain_name, location_.switch_name}));
+    RETURN_IF_ERROR(register_rank());
     server_.first_addresses = server_.roster.addresses;
     server_.first_domain_ids = make_first_domain_ids(server_.roster);
     const Roster roster = server_.roster;  // The data process takes `server_`.
@@ -444,6 +471,7 @@ class BringUp {
   NodeDescription self_;
   std::filesystem::path abandoned_mount_;
   std::optional<Address> first_supervisor_;  ///< Is set if this rank has entered the rendezvous.
+  std::vector<Address> fast_monitor_addresses_;
   std::unique_ptr<Rendezvous> rendezvous_;
 };
 

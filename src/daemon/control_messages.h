@@ -164,6 +164,13 @@ using DataProcessMessage = std::variant<TearDownNode, SupervisorNotice, ReportRe
 struct RendezvousLocation {
   Address address;
   int64_t remaining_ms = 0;  ///< Until the deadline of bring-up.
+  /// The launch monitor's further addresses, fastest first; see daemon/fast_networks.h.
+  std::vector<Address> fast_monitor_addresses;
+};
+
+/// Its reply proves that the launch monitor is reachable at an address.
+struct ProbeNetwork {
+  using Reply = Empty;
 };
 
 /// Is answered once rank 0 has sent its `address`.
@@ -181,6 +188,6 @@ struct ReportBringUp {
   std::string slurm_step_id;  ///< The sender's SLURM_STEP_ID, if that step can outlive its srun.
 };
 
-using LaunchMonitorRequest = std::variant<LocateRendezvous, ReportBringUp>;
+using LaunchMonitorRequest = std::variant<LocateRendezvous, ReportBringUp, ProbeNetwork>;
 
 }  // namespace mayfly

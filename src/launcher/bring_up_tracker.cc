@@ -14,17 +14,29 @@ constexpr Duration kVerdictMargin = 250ms;
 
 }  // namespace
 
-BringUpTracker::BringUpTracker(FileDescriptor listener, const Secret& secret, uint32_t node_count,
-                               TimePoint deadline)
+BringUpTracker::BringUpTracker(FileDescriptor listener, std::vector<Listener> fast_listeners,
+                               const Secret& secret, uint32_t node_count, TimePoint deadline)
     : daemon_deadline_(deadline - std::min(kVerdictMargin, (deadline - get_steady_time()) / 4)),
-      has_started_(std::max(node_count, 1U)),
-      server_(std::move(listener), ControlService::kLaunchMonitor, secret, kMaxNodeCount, [this] {
-        return ControlServer::make_session<LaunchMonitorRequest>(
-            [this](const auto& request, const Responder& respond) {
-              const std::lock_guard lock(mutex_);
-              serve_request(request, respond);
-            });
-      }) {}
+      has_started_(std::max(node_count, 1U)) {
+  const std::lock_guard lock(mutex_);
+  start_server(std::move(listener), secret);
+  for (Listener& fast_listener : fast_listeners) {
+    fast_addresses_.push_back(fast_listener.address);
+    start_server(std::move(fast_listener.socket), secret);
+  }
+}
+
+void BringUpTracker::start_server(FileDescriptor listener, const Secret& secret) {
+  const auto open_session = [this] {
+    return ControlServer::make_session<LaunchMonitorRequest>(
+        [this](const auto& request, const Responder& respond) {
+          const std::lock_guard lock(mutex_);
+          serve_request(request, respond);
+        });
+  };
+  servers_.emplace_back(std::move(listener), ControlService::kLaunchMonitor, secret, kMaxNodeCount,
+                        open_session);
+}
 
 std::optional<Result<NodeTable>> BringUpTracker::get_verdict() const {
   const std::lock_guard lock(mutex_);
@@ -46,6 +58,10 @@ Error BringUpTracker::make_timeout_error() const {
   return {ETIMEDOUT, "missing at the deadline: " + format_ranks(missing_ranks)};
 }
 
+void BringUpTracker::serve_request(const ProbeNetwork& /*request*/, const Responder& respond) {
+  respond(encode(Status()));
+}
+
 void BringUpTracker::serve_request(const LocateRendezvous& request, const Responder& respond) {
   if (request.rank.value >= request.node_count || request.node_count > kMaxNodeCount) {
     return respond(encode(Status(Error{EINVAL})));
@@ -56,8 +72,8 @@ void BringUpTracker::serve_request(const LocateRendezvous& request, const Respon
   if (request.address && rendezvous_ && !verdict_) verdict_ = Error{EEXIST, "duplicate rank 0"};
   if (!rendezvous_) rendezvous_ = request.address;
   if (!rendezvous_) return;
-  const Result<RendezvousLocation> location =
-      RendezvousLocation{*rendezvous_, (daemon_deadline_ - get_steady_time()) / 1ms};
+  const Result<RendezvousLocation> location = RendezvousLocation{
+      *rendezvous_, (daemon_deadline_ - get_steady_time()) / 1ms, fast_addresses_};
   for (const Responder& responder : std::exchange(waiting_ranks_, {})) responder(encode(location));
 }
 

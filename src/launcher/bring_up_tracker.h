@@ -1,9 +1,11 @@
 #pragma once
 
+#include <list>
 #include <mutex>
 
 #include "base/units.h"
 #include "daemon/control_server.h"
+#include "daemon/listeners.h"
 
 namespace mayfly {
 
@@ -11,9 +13,9 @@ namespace mayfly {
 /// so rank 0 leaves the rendezvous address here, and the other ranks ask for it. Thread-safe.
 class BringUpTracker {
  public:
-  /// `node_count` may be 0 if the launcher decides it.
-  BringUpTracker(FileDescriptor listener, const Secret& secret, uint32_t node_count,
-                 TimePoint deadline);
+  /// `node_count` may be 0 if the launcher decides it. Daemons probe `fast_listeners`.
+  BringUpTracker(FileDescriptor listener, std::vector<Listener> fast_listeners,
+                 const Secret& secret, uint32_t node_count, TimePoint deadline);
 
   /// Returns the first verdict that a daemon has reported.
   std::optional<Result<NodeTable>> get_verdict() const;
@@ -27,6 +29,8 @@ class BringUpTracker {
  private:
   using Responder = ControlServer::Responder;
 
+  void start_server(FileDescriptor listener, const Secret& secret);
+  static void serve_request(const ProbeNetwork& request, const Responder& respond);
   void serve_request(const LocateRendezvous& request, const Responder& respond);
   void serve_request(const ReportBringUp& request, const Responder& respond);
 
@@ -37,7 +41,8 @@ class BringUpTracker {
   std::vector<Responder> waiting_ranks_;
   std::optional<Result<NodeTable>> verdict_;
   std::string slurm_step_id_;
-  ControlServer server_;
+  std::vector<Address> fast_addresses_;
+  std::list<ControlServer> servers_;
 };
 
 }  // namespace mayfly

@@ -11,6 +11,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "daemon/fast_networks.h"
 #include "daemon/job_notices.h"
 #include "daemon/mpi_session.h"
 #include "daemon/processes.h"
@@ -109,8 +110,12 @@ class MonitorProcess {
   Status launch_daemons(const Secret& secret, TimePoint deadline) {
     log_start_offset_ = ::lseek(log_.get(), 0, SEEK_END);
     ASSIGN_OR_RETURN(Listener listener, open_monitor_listener(options_));
-    const BringUpTracker tracker(std::move(listener.socket), secret, options_.settings.node_count,
-                                 deadline);
+    std::vector<Listener> fast_listeners;
+    if (options_.settings.interface.empty()) {
+      fast_listeners = open_fast_listeners(listener.address.host, options_.settings.ports);
+    }
+    const BringUpTracker tracker(std::move(listener.socket), std::move(fast_listeners), secret,
+                                 options_.settings.node_count, deadline);
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     LaunchOptions options = options_;
     std::optional<StepNodes> step_nodes;

@@ -153,6 +153,7 @@ std::string format_status_json(const StoreStatus& status) {
                   {"state", get_state_name(node.state)},
                   {"host", description.host_name},
                   {"address", description.supervisor.to_string()},
+                  {"data_address", description.transport.to_string()},
                   {"mount", description.mount},
                   {"pid", description.pid},
                   {"supervisor_pid", description.supervisor_pid},

@@ -33,6 +33,9 @@ struct Registration {
   std::string mount_directory;
   std::string domain_name;  ///< See `NodeLocation`.
   std::string switch_name;
+  /// Alternatives to `listen_address`, by network, fastest first; empty for one that the rank
+  /// lacks. The roster has the addresses in the first network that all its ranks have.
+  std::vector<std::string> fast_addresses;
 };
 
 inline constexpr uint32_t kExcludedHostIndex = UINT32_MAX;

@@ -159,6 +159,17 @@ Error RendezvousState::make_timeout_error() const {
   return error;
 }
 
+std::optional<size_t> RendezvousState::find_common_fast_network() const {
+  for (size_t index = 0; index < ranks_.front().registration.fast_addresses.size(); ++index) {
+    const auto accepts_network = [index](const Rank& rank) {
+      const std::vector<std::string>& addresses = rank.registration.fast_addresses;
+      return rank.exclusion || (index < addresses.size() && !addresses[index].empty());
+    };
+    if (std::ranges::all_of(ranks_, accepts_network)) return index;
+  }
+  return std::nullopt;
+}
+
 Roster RendezvousState::make_roster() {
   roster_size_ = count_included_ranks();
   Roster roster;
@@ -168,6 +179,11 @@ Roster RendezvousState::make_roster() {
     return mount_user_counts[{rank.registration.host_name, rank.registration.mount_directory}];
   };
   for (const Rank& rank : ranks_) ++get_mount_user_count(rank);
+  const std::optional<size_t> network_index = find_common_fast_network();
+  const auto get_address = [&](const Registration& registration) {
+    return network_index ? registration.fast_addresses[*network_index]
+                         : registration.listen_address;
+  };
   std::vector<NodeLocation> locations;
   for (const Rank& rank : ranks_) {
     const Registration& registration = rank.registration;
@@ -177,7 +193,7 @@ Roster RendezvousState::make_roster() {
                                            registration.switch_name});
     roster.mount_user_counts.push_back(get_mount_user_count(rank));
     roster.exclusion_causes.push_back(rank.exclusion ? rank.exclusion->message : "");
-    roster.addresses.push_back(rank.exclusion ? "" : rank.registration.listen_address);
+    roster.addresses.push_back(rank.exclusion ? "" : get_address(registration));
     roster.host_indexes.push_back(
         rank.exclusion
             ? kExcludedHostIndex

@@ -65,6 +65,8 @@ class RendezvousState {
   };
 
   size_t count_included_ranks() const;
+  /// Returns an index of `Registration::fast_addresses`.
+  std::optional<size_t> find_common_fast_network() const;
   bool advance_rank(NodeId rank, Progress progress);
   Status register_rank(NodeId rank, const RegistrationReport& report);
 

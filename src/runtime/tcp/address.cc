@@ -1,11 +1,14 @@
 #include "runtime/tcp/address.h"
 
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <charconv>
@@ -143,6 +146,28 @@ bool is_on_lossless_interface(std::string_view host) {
     }
   }
   return lossless_names.contains(owner_name);
+}
+
+std::vector<LinkSpeed> list_link_speeds() {
+  const Result<InterfaceList> list = list_interfaces();
+  if (!list) return {};
+  // Unlike /sys/class/net, the ioctl always refers to the caller's network namespace.
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  std::vector<LinkSpeed> links;
+  for (const ifaddrs* entry = list->get(); entry; entry = entry->ifa_next) {
+    if (!is_reachable_by_peers(*entry) || (entry->ifa_flags & IFF_RUNNING) == 0) continue;
+    ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+    ifreq request = {};
+    std::string_view(entry->ifa_name).copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_data = reinterpret_cast<char*>(&settings);
+    if (::ioctl(socket.get(), SIOCETHTOOL, &request) != 0) continue;
+    const uint32_t speed = ethtool_cmd_speed(&settings);
+    const Result<Address> address = to_address(*entry->ifa_addr);
+    if (address && speed != 0 && speed != static_cast<uint32_t>(SPEED_UNKNOWN)) {
+      links.push_back({address->host, speed});
+    }
+  }
+  return links;
 }
 
 Result<std::string> find_source_host(const Address& destination) {

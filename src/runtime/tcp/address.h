@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -30,6 +31,14 @@ Result<std::string> find_interface_host(std::string_view name);
 /// Returns whether the numeric `host` belongs to a loopback or InfiniBand interface. Their links
 /// drop no packets under congestion.
 bool is_on_lossless_interface(std::string_view host);
+
+struct LinkSpeed {
+  std::string host;  ///< Numeric.
+  uint32_t megabits_per_second = 0;
+};
+
+/// Returns an entry for each address of the interfaces that have a carrier and report a speed.
+std::vector<LinkSpeed> list_link_speeds();
 
 /// Returns the numeric local host from which packets to `destination` leave. Sends nothing to it,
 /// but may block on a name server.
