@@ -23,8 +23,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
-- [A descriptor of the read mount does not show its path](bugs/client-read-mount-descriptor-is-visible.md)
-- [The lock of a shared descriptor of the read mount outlasts its close](bugs/client-read-mount-lock-ends-late.md)
+- [A descriptor of the read mount shows its mount to calls that bypass the library](bugs/client-read-mount-descriptor-is-visible.md)
+- [A lock that bypasses the library outlasts the close of a descriptor of the read mount](bugs/client-read-mount-lock-ends-late.md)
 - [A subprocess that is killed and reaped at once can make its parent's complete mapped file partial](bugs/client-reaped-subprocess-of-mapper.md)
 - [A complete file is partial if its node dies within a round trip of its close](bugs/client-unmapped-file-is-partial.md)
 
@@ -302,6 +302,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A dead daemon's descriptor was reopened on the next mount at its path](bugs/client-placeholder-revived.md)
 - [Under the preload library, a `read` into an outdated mapped page could be dropped](bugs/client-preloaded-read-into-mapping-is-not-stored.md)
 - [Under the preload library, a `read` did not revalidate mappings](bugs/client-preloaded-read-leaves-mapping-stale.md)
+- [A read from a shared descriptor of the read mount into a mapping was dropped](bugs/client-read-mount-read-into-mapping-dropped.md)
 - [A `read` at the end of a file moved a shared offset](bugs/client-read-moves-shared-offset.md)
 - [Preloaded programs changed files through a read-only bind mount](bugs/client-read-only-bind-mount-ignored.md)
 - [A request of a killed, reaped process destroyed a file that its retry had closed](bugs/client-reaped-request-applied-late.md)

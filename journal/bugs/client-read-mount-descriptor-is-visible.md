@@ -1,13 +1,13 @@
-# A descriptor of the read mount does not show its path
+# A descriptor of the read mount shows its mount to calls that bypass the library
 
 State: open
 
-- **Found by:** the design of [the opens on the read mount](../read-mount-opens.md#the-differences).
-- **Symptom:** `/proc/PID/fd` shows the file's id and version, and a reopen for writing through it gives `EROFS`. After an `execve`, and in a direct system call,
-  `fstat` shows another `st_dev`, and `fchmod` gives `EROFS`. inotify reports no open or close.
-  An independent tester (a model) added: through that link, `chmod` gives `EROFS` and `linkat` gives `EXDEV`. `fstatvfs` shows `ST_RDONLY`,
-  and `fsetxattr` gives `EROFS` instead of `EOPNOTSUPP`.
+- **Found by:** the design of [the opens on the read mount](../read-mount-opens.md#the-differences), and an independent tester (a model).
+- **Symptom:** Another process sees the file's id and version in `/proc/PID/fd`. In a direct system call, `fstat` shows another `st_dev`, and `fchmod`
+  gives `EROFS`. inotify reports no open or close. At first the same held after an `execve`, and for `readlink`, `open`, `chmod` and `linkat`
+  of `/proc/self/fd/N`, `fstatvfs` and `fsetxattr`.
 - **Cause:** It is a descriptor of another mount.
-- **Fix:** None yet. `MAYFLY_FAST_PATHS=never` avoids it.
-- **Test:** `tests/cluster/preload/test_read_mount_opens.py::test_descriptor_link_names_the_path`. It is expected to fail.
-- **Cost:** None.
+- **Fix:** For all calls that the library sees, it [moves the descriptor](../read-mount-opens.md#moves) first. `MAYFLY_FAST_PATHS=never` avoids the rest.
+- **Test:** `test_call_has_the_result_of_the_main_mount` in `tests/cluster/preload/test_descriptor_moves.py`, and for the rest
+  `test_other_process_sees_the_path`, which is expected to fail.
+- **Cost:** An open on the main mount at the first such call.

@@ -10,6 +10,7 @@
 #include <cstdio>
 
 #include "client/library/mount_monitor.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
@@ -35,19 +36,28 @@ int forward_unless_private(int descriptor, auto forward) {
 }
 
 int duplicate_to_free_number(int source, auto duplicate) {
-  add_offset_user(source);
-  return forward_unless_private(source, duplicate);
+  return run_or_forward(
+      is_movable(source), [&] { return duplicate_movable_descriptor(source, duplicate); },
+      [&] {
+        add_offset_user(source);
+        return forward_unless_private(source, duplicate);
+      });
 }
 
 int duplicate_to_number(int source, int target, auto duplicate) {
+  if (source == target) return forward_unless_private(source, duplicate);
   const auto prepare_target = [&] {
     if (PrivateDescriptor::is_private(source) || ::fcntl(source, F_GETFD) < 0) return -EBADF;
     if (!PrivateDescriptor::release_number(target)) return -EMFILE;
     release_descriptor(target);
-    return kUseMount;
+    return is_movable(source) && is_trackable(target)
+               ? duplicate_movable_descriptor(source, duplicate)
+               : kUseMount;
   };
-  add_offset_user(source);
-  return run_or_forward(is_known(source) || is_known(target), prepare_target, duplicate);
+  return run_or_forward(is_known(source) || is_known(target), prepare_target, [&] {
+    add_offset_user(source);
+    return duplicate();
+  });
 }
 
 /// Closes the application's descriptors in the range up to the last one that the library knows.
@@ -127,6 +137,7 @@ MAYFLY_ALIAS(fcntl64, fcntl);
 
 /// A stream reads and closes its descriptor through calls inside libc.
 MAYFLY_INTERPOSE(FILE*, fdopen, int descriptor, const char* mode) {
+  move_or_pin_descriptor(descriptor);
   run_in_scope(is_tracked(descriptor), [&] { release_descriptor(descriptor); });
   return next_fdopen(descriptor, mode);
 }
@@ -144,6 +155,19 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       return wrap_close(get_integer(0));
     case SYS_close_range:
       return wrap_close_range(get_integer(0), get_integer(1), get_integer(2));
+#ifdef SYS_dup2
+    case SYS_dup2:
+      return wrap_dup2(get_integer(0), get_integer(1));
+    case SYS_fork:
+#endif
+    case SYS_clone:
+    case SYS_clone3:
+    case SYS_execve:
+    case SYS_execveat:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      prepare_inheritance();
+      break;
     case SYS_dup3:
       return wrap_dup3(get_integer(0), get_integer(1), get_integer(2));
     case SYS_mmap:
@@ -159,13 +183,17 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
     case SYS_unshare:
       client::report_namespace_change();
       break;
-    case SYS_clone:
-    case SYS_clone3:
-    case SYS_sendmsg:
-      prepare_inheritance();
-      break;
     case SYS_flock:
-      prepare_flock(get_integer(0));
+      if (!prepare_flock(get_integer(0))) return -1;
+      break;
+    case SYS_fchmod:
+    case SYS_fchown:
+    case SYS_fdatasync:
+    case SYS_fsync:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_utimensat:
+      move_descriptor(get_integer(0));
       break;
     case SYS_fcntl:
       if (!revalidate_for_lock(get_integer(0), get_integer(1), std::bit_cast<void*>(values[2])))
@@ -183,6 +211,7 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
     case SYS_write:
     case SYS_writev:
       add_offset_user(get_integer(0));
+      if (number == SYS_sendfile) add_offset_user(get_integer(1));
       if (number == SYS_copy_file_range || number == SYS_splice) add_offset_user(get_integer(2));
       break;
     case SYS_inotify_add_watch:

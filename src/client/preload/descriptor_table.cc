@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 
-#include "client/library/file_writer.h"
+#include "client/preload/descriptor_entry.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/interpose.h"
-#include "client/preload/read_mount_opens.h"
 #include "client/preload/shared_mappings.h"
 
 namespace mayfly::preload {
@@ -12,43 +12,25 @@ namespace {
 
 using client::kUseMount;
 
-/// Higher descriptors are left to the kernel.
-constexpr int kMaxDescriptorCount = 4096;
-
-/// Its initial bytes are zero, so it takes no room in the library's file.
-struct Entry {
-  std::atomic<bool> is_tracked = false;
-  client::File file;          ///< Replaced under both mutexes, and used under either.
-  client::FileWriter writer;  ///< As `file`.
-  client::SharedMutex file_mutex;
-  client::Mutex mutex;  ///< Guards the file offset and the members below.
-  uint64_t open_serial = 0;
-  uint64_t offset_user_count = 0;
-};
-
-constinit std::array<Entry, kMaxDescriptorCount> entries;
+constinit std::array<DescriptorEntry, kMaxDescriptorCount> entries;
 constinit std::atomic<int> descriptor_limit;
 
-/// A direct system call can close a descriptor unnoticed, so this also asks the kernel.
-bool is_entry_current(int descriptor) {
-  const Entry& entry = entries[descriptor];
-  return entry.is_tracked && client::identify_descriptor(descriptor) == entry.file.get_identity();
-}
+/// Guards the offsets of the entries that have `has_duplicate`, whose own mutexes differ.
+constinit client::Mutex duplicate_offset_mutex;
 
-/// Needs both mutexes of `entry`.
-void assign_file(Entry& entry, const client::MountedFile& file) {
-  std::construct_at(&entry.file, file);
-  std::construct_at(&entry.writer, file);
-  ++entry.open_serial;
-  entry.offset_user_count = 0;
-  entry.is_tracked = true;
+/// Needs `entry.mutex`.
+std::unique_lock<client::Mutex> lock_duplicate_offset(const DescriptorEntry& entry) {
+  if (!entry.has_duplicate) return {};
+  duplicate_offset_mutex.lock();
+  return {duplicate_offset_mutex, std::adopt_lock};
 }
 
 /// The child uses the descriptors that it inherits through the mount.
 void reset_after_fork() {
-  for (Entry& entry : std::span(entries).first(descriptor_limit.exchange(0))) {
+  for (DescriptorEntry& entry : std::span(entries).first(descriptor_limit.exchange(0))) {
     std::construct_at(&entry);
   }
+  std::construct_at(&duplicate_offset_mutex);
 }
 
 [[gnu::constructor]] void register_fork_handlers() {
@@ -56,6 +38,30 @@ void reset_after_fork() {
 }
 
 }  // namespace
+
+void DescriptorEntry::assign_file(const client::MountedFile& mounted_file) {
+  std::construct_at(&file, mounted_file);
+  std::construct_at(&writer, mounted_file);
+  description_id = 0;
+  ++open_serial;
+  offset_user_count = 0;
+  has_duplicate = false;
+  is_tracked = true;
+}
+
+DescriptorEntry& get_entry(int descriptor) { return entries[descriptor]; }
+
+DescriptorEntry& add_entry(int descriptor) {
+  for (int limit = descriptor_limit; limit <= descriptor;) {
+    descriptor_limit.compare_exchange_weak(limit, descriptor + 1);
+  }
+  return entries[descriptor];
+}
+
+bool is_entry_current(int descriptor) {
+  const DescriptorEntry& entry = entries[descriptor];
+  return entry.is_tracked && client::identify_descriptor(descriptor) == entry.file.get_identity();
+}
 
 bool is_tracked(int descriptor) {
   return descriptor >= 0 && descriptor < descriptor_limit && entries[descriptor].is_tracked;
@@ -70,40 +76,21 @@ bool is_trackable(int descriptor) {
 
 void track_descriptor(int descriptor) {
   if (!is_trackable(descriptor) || !client::CallScope::is_available()) return;
-  if (const auto file = client::find_mounted_file(descriptor)) return track_file(descriptor, *file);
-  run_in_scope(is_tracked(descriptor), [&] { release_descriptor(descriptor); });
-}
-
-void track_file(int descriptor, const client::MountedFile& file) {
-  run_in_scope(true, [&] {
-    for (int limit = descriptor_limit; limit <= descriptor;) {
-      descriptor_limit.compare_exchange_weak(limit, descriptor + 1);
-    }
-    Entry& entry = entries[descriptor];
+  const std::optional<client::MountedFile> file = client::find_mounted_file(descriptor);
+  run_in_scope(file || is_tracked(descriptor), [&] {
+    if (!file) return release_descriptor(descriptor);
+    DescriptorEntry& entry = add_entry(descriptor);
     const std::lock_guard lock(entry.mutex);
     const std::lock_guard file_lock(entry.file_mutex);
-    assign_file(entry, file);
+    entry.assign_file(*file);
   });
 }
 
-void replace_unshared_descriptor(int descriptor,
-                                 absl::FunctionRef<int(const client::MountedFile&)> open_file) {
-  if (!is_tracked(descriptor)) return;
-  Entry& entry = entries[descriptor];
-  const std::lock_guard lock(entry.mutex);
-  const std::lock_guard file_lock(entry.file_mutex);
-  if (entry.offset_user_count > 0 || !is_entry_current(descriptor)) return;
-  const FileDescriptor replacement(open_file(entry.file.get_description()));
-  const auto file = replacement ? client::find_mounted_file(replacement.get()) : std::nullopt;
-  if (!file || ::lseek(replacement.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET) < 0) return;
-  const int flags = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
-  if (::dup3(replacement.get(), descriptor, flags) == descriptor) assign_file(entry, *file);
-}
-
 uint64_t add_offset_user(int descriptor) {
+  move_or_pin_descriptor(descriptor);
   uint64_t open_serial = 0;
   run_in_scope(is_tracked(descriptor), [&] {
-    Entry& entry = entries[descriptor];
+    DescriptorEntry& entry = entries[descriptor];
     const std::lock_guard lock(entry.mutex);
     ++entry.offset_user_count;
     open_serial = entry.open_serial;
@@ -113,16 +100,17 @@ uint64_t add_offset_user(int descriptor) {
 
 void remove_offset_user(int descriptor, uint64_t open_serial) {
   run_in_scope(is_tracked(descriptor), [&] {
-    Entry& entry = entries[descriptor];
+    DescriptorEntry& entry = entries[descriptor];
     const std::lock_guard lock(entry.mutex);
     if (entry.open_serial == open_serial) --entry.offset_user_count;
   });
 }
 
 int64_t move_offset(int descriptor, int64_t offset, int whence) {
-  Entry& entry = entries[descriptor];
+  DescriptorEntry& entry = entries[descriptor];
   const std::lock_guard lock(entry.mutex);
   if (entry.offset_user_count > 0) return kUseMount;
+  const auto duplicate_lock = lock_duplicate_offset(entry);
   const int64_t result = ::lseek(descriptor, offset, whence);
   return result < 0 ? -errno : result;
 }
@@ -134,28 +122,27 @@ void prepare_inheritance() {
 
 int64_t read_segments(int descriptor, std::span<const iovec> segments,
                       std::optional<int64_t> offset) {
-  const bool fills_mapping = std::ranges::any_of(segments, [](const iovec& segment) {
-    return may_overlap_shared_mapping(segment.iov_base, segment.iov_len);
-  });
-  Entry& entry = entries[descriptor];
-  const auto read_at = [&](int64_t position) {
-    return fills_mapping ? read_on_main_mount(entry.file.get_description(), segments, position)
-                         : entry.file.read(segments, position);
-  };
+  if (std::ranges::any_of(segments, [](const iovec& segment) {
+        return may_overlap_shared_mapping(segment.iov_base, segment.iov_len);
+      })) {
+    return kUseMount;
+  }
+  DescriptorEntry& entry = entries[descriptor];
   if (offset) {
     const std::shared_lock lock(entry.file_mutex);
-    return is_entry_current(descriptor) ? read_at(*offset) : kUseMount;
+    return is_entry_current(descriptor) ? entry.file.read(segments, *offset) : kUseMount;
   }
   const std::lock_guard lock(entry.mutex);
   if (entry.offset_user_count > 0 || !is_entry_current(descriptor)) return kUseMount;
-  const int64_t result = read_at(::lseek(descriptor, 0, SEEK_CUR));
+  const auto duplicate_lock = lock_duplicate_offset(entry);
+  const int64_t result = entry.file.read(segments, ::lseek(descriptor, 0, SEEK_CUR));
   if (result > 0) ::lseek(descriptor, result, SEEK_CUR);
   return result;
 }
 
 int64_t write_segments(int descriptor, std::span<const iovec> segments,
                        std::optional<int64_t> offset) {
-  Entry& entry = entries[descriptor];
+  DescriptorEntry& entry = entries[descriptor];
   if (offset) {
     const std::shared_lock lock(entry.file_mutex);
     return is_entry_current(descriptor) ? entry.writer.write(descriptor, segments, *offset)
@@ -171,7 +158,7 @@ int64_t write_segments(int descriptor, std::span<const iovec> segments,
 
 void release_descriptor(int descriptor) {
   if (!is_tracked(descriptor)) return;
-  Entry& entry = entries[descriptor];
+  DescriptorEntry& entry = entries[descriptor];
   entry.is_tracked = false;
   const std::lock_guard lock(entry.mutex);            // A transfer has yet to move the offset.
   const std::lock_guard file_lock(entry.file_mutex);  // A write must not outlast the FLUSH.

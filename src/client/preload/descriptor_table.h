@@ -3,8 +3,6 @@
 // The descriptors whose reads and writes may use shared memory. Each is the kernel's own descriptor
 // of the mount, so a call that the library misses is still right. Functions are thread-safe.
 
-#include <absl/functional/function_ref.h>
-
 #include "client/library/path_resolver.h"
 
 namespace mayfly::preload {
@@ -17,16 +15,15 @@ bool is_tracked(int descriptor);
 /// Returns a number above every tracked descriptor.
 int get_descriptor_limit();
 
+bool is_trackable(int descriptor);
+
 /// Tracks `descriptor`, which the kernel has just opened, if it refers to a file of a store.
 void track_descriptor(int descriptor);
-
-/// As above, for a descriptor that `is_trackable` and that has `file` open.
-bool is_trackable(int descriptor);
-void track_file(int descriptor, const client::MountedFile& file);
 
 /// The library cannot transfer at the file offset and advance it in one step, as the kernel does.
 /// So it leaves that to the kernel while the offset has another user: a duplicate, another process,
 /// or a system call in progress. The result identifies the open file for `remove_offset_user`.
+/// A movable descriptor is moved first.
 uint64_t add_offset_user(int descriptor);
 void remove_offset_user(int descriptor, uint64_t open_serial);
 
@@ -55,11 +52,6 @@ int64_t read_segments(int descriptor, std::span<const iovec> segments,
 /// As `read_segments`.
 int64_t write_segments(int descriptor, std::span<const iovec> segments,
                        std::optional<int64_t> offset);
-
-/// Replaces a tracked `descriptor` whose offset has no other user by the result of `open_file`,
-/// unless that is -1, and keeps its offset.
-void replace_unshared_descriptor(int descriptor,
-                                 absl::FunctionRef<int(const client::MountedFile&)> open_file);
 
 /// Stops tracking `descriptor`, which the caller then closes or replaces.
 void release_descriptor(int descriptor);

@@ -44,8 +44,7 @@ int lock_store_directory(int descriptor, int operation) {
 }  // namespace
 
 MAYFLY_INTERPOSE(int, flock, int descriptor, int operation) {
-  prepare_flock(descriptor);
-  if (next_flock(descriptor, operation) != 0) return -1;
+  if (!prepare_flock(descriptor) || next_flock(descriptor, operation) != 0) return -1;
   const std::optional<client::InodeIdentity> file = client::identify_store_file(descriptor);
   if (!file || file->type != S_IFDIR || lock_store_directory(descriptor, operation) == 0) return 0;
   next_flock(descriptor, LOCK_UN);

@@ -2,7 +2,11 @@
 
 #include <sys/syscall.h>
 
+#include <cstring>
+
 #include "client/library/interrupted_calls.h"
+#include "client/library/user_memory.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 #include "client/preload/revalidation.h"
@@ -10,24 +14,45 @@
 namespace mayfly::preload {
 namespace {
 
-/// Returns `forward()`, which reads `input` with the size and the pages that the kernel has cached.
-ssize_t copy_current_data(int input, int output, auto forward) {
-  const auto copy_data = [&] { return use_kernel_offset(output, forward); };
+/// Returns `forward(input_offset)`, which reads `input` with the size and the pages that the kernel
+/// has cached.
+ssize_t copy_current_data(int input, off_t* input_offset, int output, auto forward) {
+  const auto copy_data = [&] {
+    return use_kernel_offset(output, [&] { return forward(input_offset); });
+  };
   if (!client::is_regular_store_file(input)) return copy_data();
   if (!revalidate_file(input)) return -1;
-  return use_kernel_offset(input, copy_data);
+  if (input_offset != nullptr) return copy_data();
+  if (!is_movable(input)) return use_kernel_offset(input, copy_data);
+  // This avoids a move. The kernel too holds no lock between loading and storing the offset.
+  off_t position = ::lseek(input, 0, SEEK_CUR);
+  input_offset = &position;
+  const ssize_t result = copy_data();
+  if (result > 0) ::lseek(input, position, SEEK_SET);
+  return result;
 }
 
-/// Only a Unix socket can pass descriptors.
-void prepare_message(int socket) {
-  bool is_local = false;
-  run_in_scope(get_descriptor_limit() > 0, [&] {
-    int domain = AF_UNSPEC;
-    socklen_t size = sizeof(domain);
-    is_local =
-        ::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
-  });
-  if (is_local) prepare_inheritance();
+/// The receiver shares the descriptors that `message` passes.
+void prepare_message(const msghdr* message) {
+  if (get_descriptor_limit() == 0 || !client::is_memory_readable(message, sizeof(*message)) ||
+      !client::is_memory_readable(message->msg_control, message->msg_controllen)) {
+    return;
+  }
+  const auto* const bytes = static_cast<const char*>(message->msg_control);
+  for (size_t offset = 0; offset + sizeof(cmsghdr) <= message->msg_controllen;) {
+    cmsghdr header = {};
+    std::memcpy(&header, bytes + offset, sizeof(header));
+    if (header.cmsg_len < sizeof(header) || header.cmsg_len > message->msg_controllen - offset)
+      return;
+    const bool has_descriptors = header.cmsg_level == SOL_SOCKET && header.cmsg_type == SCM_RIGHTS;
+    for (size_t position = CMSG_LEN(0);
+         has_descriptors && position + sizeof(int) <= header.cmsg_len; position += sizeof(int)) {
+      int descriptor = -1;
+      std::memcpy(&descriptor, bytes + offset + position, sizeof(descriptor));
+      add_offset_user(descriptor);
+    }
+    offset += CMSG_ALIGN(header.cmsg_len);
+  }
 }
 
 }  // namespace
@@ -39,22 +64,23 @@ MAYFLY_INTERPOSE(int, ftruncate, int descriptor, off_t size) {
 MAYFLY_ALIAS(ftruncate64, ftruncate);
 
 MAYFLY_INTERPOSE(ssize_t, sendfile, int output, int input, off_t* offset, size_t length) {
-  return copy_current_data(input, output,
-                           [&] { return next_sendfile(output, input, offset, length); });
+  return copy_current_data(input, offset, output, [&](off_t* position) {
+    return next_sendfile(output, input, position, length);
+  });
 }
 MAYFLY_ALIAS(sendfile64, sendfile);
 
 MAYFLY_INTERPOSE(ssize_t, copy_file_range, int input, off_t* input_offset, int output,
                  off_t* output_offset, size_t length, unsigned flags) {
-  return copy_current_data(input, output, [&] {
-    return next_copy_file_range(input, input_offset, output, output_offset, length, flags);
+  return copy_current_data(input, input_offset, output, [&](off_t* position) {
+    return next_copy_file_range(input, position, output, output_offset, length, flags);
   });
 }
 
 MAYFLY_INTERPOSE(ssize_t, splice, int input, off_t* input_offset, int output, off_t* output_offset,
                  size_t length, unsigned flags) {
-  return copy_current_data(input, output, [&] {
-    return next_splice(input, input_offset, output, output_offset, length, flags);
+  return copy_current_data(input, input_offset, output, [&](off_t* position) {
+    return next_splice(input, position, output, output_offset, length, flags);
   });
 }
 
@@ -68,12 +94,13 @@ MAYFLY_INTERPOSE(int, io_submit, void* context, long count, iocb** requests) {
 }
 
 MAYFLY_INTERPOSE(ssize_t, sendmsg, int socket, const msghdr* message, int flags) {
-  prepare_message(socket);
+  prepare_message(message);
   return next_sendmsg(socket, message, flags);
 }
 
 MAYFLY_INTERPOSE(int, sendmmsg, int socket, mmsghdr* messages, unsigned count, int flags) {
-  prepare_message(socket);
+  for (unsigned index = 0; index < std::min<unsigned>(count, IOV_MAX); ++index)
+    prepare_message(&messages[index].msg_hdr);
   return next_sendmmsg(socket, messages, count, flags);
 }
 

@@ -2,6 +2,7 @@
 
 #include "client/library/kernel_reads.h"
 #include "client/library/user_memory.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 
@@ -17,7 +18,9 @@ ssize_t run_read(int descriptor, const iovec* segments, int count, std::optional
   if (!is_tracked(descriptor)) return call_kernel();
   ::pthread_testcancel();
   return run_or_forward(true, operation, [&] {
-    return offset ? call_kernel() : use_kernel_offset(descriptor, call_kernel);
+    if (!offset) return use_kernel_offset(descriptor, call_kernel);
+    move_descriptor(descriptor);  // Only the main mount prepares a mapping for a read into it.
+    return call_kernel();
   });
 }
 

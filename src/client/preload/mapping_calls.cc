@@ -14,6 +14,7 @@
 #include <bit>
 
 #include "client/library/mount_table.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/interpose.h"
 #include "client/preload/mapping_writebacks.h"
 #include "client/preload/read_mount_opens.h"
@@ -38,6 +39,10 @@ constinit std::atomic<decltype(&::mmap)> first_mmap = nullptr;
 void* map_cached_descriptor(int descriptor, auto map_descriptor) {
   // A mapping of the read mount would not show the stores of a later writable one on this node.
   int reopened = open_main_descriptor(descriptor);
+  if (reopened < 0 && is_movable(descriptor)) {
+    errno = ENFILE;
+    return MAP_FAILED;
+  }
   if (reopened < 0) reopened = open_mapping_descriptor(descriptor);
   if (reopened < 0) return map_descriptor(descriptor);
   void* const result = map_descriptor(reopened);
@@ -50,7 +55,8 @@ void* map_cached_descriptor(int descriptor, auto map_descriptor) {
 bool is_fuse_descriptor(int descriptor) {
   const int saved_errno = errno;
   struct statfs status = {};
-  const bool is_fuse = ::fstatfs(descriptor, &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+  const bool is_fuse =
+      call_kernel(SYS_fstatfs, descriptor, &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
   errno = saved_errno;
   return is_fuse;
 }

@@ -6,6 +6,7 @@
 
 #include "client/library/announced_calls.h"
 #include "client/library/rename.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
@@ -30,6 +31,7 @@ MAYFLY_INTERPOSE(int, open, const char* path, int flags, ...) {
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   if (const auto result = try_open_on_read_mount(AT_FDCWD, path, flags)) return *result;
+  move_linked_descriptor(path);
   flags = add_direct_open_flag(AT_FDCWD, path, flags);
   const std::optional<int> created = client::try_announced_create(AT_FDCWD, path, flags, mode);
   return finish_open(created ? *created : next_open(path, flags, mode), flags);
@@ -42,6 +44,7 @@ MAYFLY_INTERPOSE(int, openat, int directory, const char* path, int flags, ...) {
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   if (const auto result = try_open_on_read_mount(directory, path, flags)) return *result;
+  move_linked_descriptor(path);
   flags = add_direct_open_flag(directory, path, flags);
   const std::optional<int> created = client::try_announced_create(directory, path, flags, mode);
   return finish_open(created ? *created : next_openat(directory, path, flags, mode), flags);

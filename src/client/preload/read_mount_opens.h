@@ -1,7 +1,7 @@
 #pragma once
 
-// Opens files for reading on the read mount, and serves on the main mount what such a descriptor
-// cannot. See journal/read-mount-opens.md. These functions keep errno, and need no `CallScope`.
+// Opens files for reading on the read mount. See descriptor_moves.h. These functions need no
+// `CallScope`, and keep errno unless they fail.
 
 #include <optional>
 
@@ -17,14 +17,9 @@ std::optional<int> try_open_on_read_mount(int directory, const char* path, int f
 /// `descriptor` is not on a read mount.
 int open_main_descriptor(int descriptor);
 
-/// Reads into a writable mapping of the store, whose pages only the main mount prepares for that.
-/// Fails with `kUseMount` unless `file` is on a read mount. Needs a `CallScope`.
-int64_t read_on_main_mount(const client::MountedFile& file, std::span<const iovec> segments,
-                           int64_t offset);
-
-/// The read mount does not learn of a close, so its locks end late. Before a lock call, these move
-/// the descriptors that the process has not shared to the main mount.
-void prepare_flock(int descriptor);
-void prepare_record_lock(int descriptor);
+/// The read mount does not learn of a close, so these move `descriptor` before a lock call. They
+/// return false, with errno ENOLCK, if that has failed.
+bool prepare_flock(int descriptor);
+bool prepare_record_lock(int descriptor);
 
 }  // namespace mayfly::preload

@@ -1,12 +1,14 @@
 #include "client/preload/revalidation.h"
 
 #include <fcntl.h>
-#include <unistd.h>
+#include <sys/syscall.h>
 
 #include <limits>
 
 #include "client/library/file.h"
 #include "client/library/user_memory.h"
+#include "client/preload/descriptor_moves.h"
+#include "client/preload/next_function.h"
 #include "client/preload/read_mount_opens.h"
 
 namespace mayfly::preload {
@@ -17,7 +19,8 @@ using client::is_regular_store_file;
 bool revalidate_file(int descriptor) {
   // This revalidates the file, and then fails without moving the offset.
   const int saved_errno = errno;
-  if (::lseek(descriptor, std::numeric_limits<off_t>::min(), SEEK_END) < 0 && errno != EINVAL)
+  constexpr off_t kInvalidOffset = std::numeric_limits<off_t>::min();
+  if (call_kernel(SYS_lseek, descriptor, kInvalidOffset, SEEK_END) < 0 && errno != EINVAL)
     return false;
   errno = saved_errno;
   return true;
@@ -26,7 +29,7 @@ bool revalidate_file(int descriptor) {
 bool revalidate_for_lock(int descriptor, int command, const void* argument) {
   const bool is_lock = command == F_GETLK || command == F_SETLK || command == F_SETLKW ||
                        command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW;
-  if (is_lock) prepare_record_lock(descriptor);
+  if (is_lock && !prepare_record_lock(descriptor)) return false;
   return !is_lock || !is_regular_store_file(descriptor) ||
          !is_memory_readable(argument, sizeof(struct flock)) ||
          static_cast<const struct flock*>(argument)->l_whence != SEEK_END ||
@@ -42,6 +45,7 @@ bool revalidate_for_reads(long count, iocb* const* requests) {
     }
     const iocb& request = *requests[index];
     const auto descriptor = static_cast<int>(request.aio_fildes);
+    move_descriptor(descriptor);
     if ((request.aio_lio_opcode == IOCB_CMD_PREAD || request.aio_lio_opcode == IOCB_CMD_PREADV) &&
         std::exchange(previous_descriptor, descriptor) != descriptor &&
         is_regular_store_file(descriptor) && !revalidate_file(descriptor)) {

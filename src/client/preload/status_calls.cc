@@ -6,6 +6,7 @@
 
 #include "client/library/path_resolver.h"
 #include "client/library/user_memory.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/interpose.h"
 
 namespace mayfly::preload {
@@ -115,6 +116,7 @@ int query_status(const FileArguments& arguments, struct stat* output, auto& next
 /// Writing and executing also depend on the mount's options. The kernel admits only a process
 /// whose real and effective ids are equal.
 int check_access(const FileArguments& arguments, int mode, auto forward) {
+  if ((mode & ~R_OK) != 0) move_linked_descriptor(arguments.path);
   const std::optional<ResolvedFile> file =
       (mode & ~R_OK) == 0 ? resolve_file(arguments, ResolvePurpose::kTraversal) : std::nullopt;
   if (file && file->error != 0) return fail_with(file->error);

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
 #include "frontend/fuse/mount/reopen_interface.h"
@@ -37,6 +38,7 @@ FILE* finish_stream(FILE* stream) {
 MAYFLY_DEFINE_NEXT(int(const char*, int, ...), open, open, nullptr)
 
 MAYFLY_INTERPOSE(FILE*, fopen, const char* path, const char* mode) {
+  move_linked_descriptor(path);
   const std::optional<int> flags = parse_stream_mode(mode);
   if (flags && !accepts_direct_open_flag(*flags)) return next_fopen(path, mode);
   const int direct_flags = flags ? add_direct_open_flag(AT_FDCWD, path, *flags) : 0;
@@ -53,6 +55,7 @@ MAYFLY_INTERPOSE(FILE*, fopen, const char* path, const char* mode) {
 MAYFLY_ALIAS(fopen64, fopen);
 
 MAYFLY_INTERPOSE(FILE*, freopen, const char* path, const char* mode, FILE* stream) {
+  move_linked_descriptor(path);
   return finish_stream(next_freopen(path, mode, stream));
 }
 MAYFLY_ALIAS(freopen64, freopen);

@@ -5,12 +5,15 @@
 #include <fcntl.h>
 
 #include "client/library/mount_table.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/interpose.h"
 #include "frontend/fuse/mount/client_interface.h"
 
 namespace mayfly::preload {
 
 void announce_watch(int directory, const char* path) {
+  move_descriptor(directory);
+  move_linked_descriptor(path);
   run_in_scope(client::has_mounts(), [&] {
     const auto file = client::identify_path(directory, path, AT_EMPTY_PATH);
     if (!file) return;

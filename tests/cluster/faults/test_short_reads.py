@@ -1,6 +1,7 @@
 """A read that fails after its first bytes, whose error the kernel replaces with their count."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -29,7 +30,8 @@ def open_under_lock(head_path, tail_path):
             buffers.append(mmap.mmap(file.fileno(), 0, flags))
     lock = os.open("lock", os.O_RDWR)
     fcntl.flock(lock, fcntl.LOCK_EX)
-    return lock, os.dup(os.open("data", os.O_RDONLY))  # A duplicate uses no shared memory.
+    # A duplicate that bypasses the library uses no shared memory, and stays on its mount.
+    return lock, ctypes.CDLL("libc.so.6").dup(os.open("data", os.O_RDONLY))
 
 
 def read_into_buffers(descriptor):

@@ -101,7 +101,7 @@ def test_only_known_replaced_functions_differ_between_symbol_versions(version):
     for name in ["libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1"]:
         functions = list_functions(get_sysroot(version) / "lib64" / name)
         differing |= {name for name in replaced if len(set(functions[name].values())) > 1}
-    assert differing == {"posix_spawn", "posix_spawnp"}
+    assert differing == {"posix_spawn", "posix_spawnp", "realpath"}
 
 
 @pytest.mark.parametrize(

@@ -1,20 +1,22 @@
 """A preloaded process opens unchanged files on the read mount, with the main mount's results."""
 
+import ctypes
 import fcntl
 import mmap
 import os
+import re
 import subprocess
 
 import pytest
 
 from support.client import Client, read_file
-from support.expected_failures import require_success
 from support.preload import FAST_PATH_PREFIX, run_without_daemon
 from support.system import wait_until
 
 pytestmark = pytest.mark.sanitizer
 
 CONTENTS = bytes(range(256)) * 160
+LIBC = ctypes.CDLL("libc.so.6", use_errno=True)  # Its calls bypass the library.
 
 
 @pytest.fixture
@@ -32,7 +34,10 @@ def client(live_store):
 
 
 def is_on_read_mount(descriptor):
-    return not os.readlink(f"/proc/self/fd/{descriptor}").endswith("tree/file")
+    """The library's `readlink` would move the descriptor."""
+    link = ctypes.create_string_buffer(4096)
+    assert LIBC.readlink(f"/proc/self/fd/{descriptor}".encode(), link, len(link)) > 0
+    return re.fullmatch(rb"/[0-9a-f]+\.[0-9a-f]+( \(deleted\))?", link.value) is not None
 
 
 def open_on_read_mount():
@@ -182,18 +187,13 @@ def test_flock_of_a_duplicated_descriptor_lasts_until_its_last_close(live_store,
     wait_until(lambda: not is_locked(path, fcntl.flock))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="the read mount learns only of the node's last close of a file")
 def test_flock_of_a_duplicated_descriptor_ends_beside_another_reader(live_store, client):
-    with require_success():
-        client.call(open_on_read_mount)
-        client.call(os.close, lock_duplicated_descriptor(client))
+    client.call(open_on_read_mount)
+    client.call(os.close, lock_duplicated_descriptor(client))
     assert not is_locked(live_store.mounts[2] / "tree/file", fcntl.flock)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the read mount names files by id")
-def test_descriptor_link_names_the_path(client):
-    with require_success():
-        client.call(os.close, client.call(open_on_read_mount))
-        descriptor = client.call(os.open, "tree/file", os.O_RDONLY)
-    assert not client.call(is_on_read_mount, descriptor)
+def test_descriptor_link_names_the_path(live_store, client):
+    descriptor = client.call(open_on_read_mount)
+    link = client.call(os.readlink, f"/proc/self/fd/{descriptor}")
+    assert link == str(live_store.mounts[0] / "tree/file")

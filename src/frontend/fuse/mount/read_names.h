@@ -17,6 +17,13 @@ namespace mayfly::ipc {
 /// releases no `fcntl` lock.
 inline constexpr int kMappingOpenFlags = O_RDONLY | O_ASYNC | O_APPEND | O_DSYNC | O_NOFOLLOW;
 
+/// The flags of an open whose description replaces one of the read mount; F_SETFL then clears them.
+/// The close of its temporary number, which is its first, releases no `fcntl` lock.
+inline constexpr int kMoveOpenFlags = O_RDONLY | O_APPEND | O_NOATIME | O_NONBLOCK;
+
+/// On the read mount, F_OFD_GETLK for this byte finds a lock if the descriptor may hold one itself.
+inline constexpr off_t kLockProbeOffset = INT64_MAX - 1;
+
 /// Two 64-bit numbers in hexadecimal, a dot and a NUL.
 using IdName = std::array<char, 34>;
 

@@ -11,6 +11,13 @@
 #include "fs/api/posix_attributes.h"
 
 namespace mayfly {
+namespace {
+
+bool has_open_flags(int flags, int expected_flags) {
+  return (flags & (O_ACCMODE | O_TRUNC | expected_flags)) == expected_flags;
+}
+
+}  // namespace
 
 Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId file) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await resolver_.get_attributes(caller, file));
@@ -69,9 +76,13 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
-  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, get_required_access(flags)));
+  // A descriptor of the read mount keeps its access after a `chmod`.
+  const bool has_access = (has_open_flags(flags, ipc::kMappingOpenFlags) ||
+                           has_open_flags(flags, ipc::kMoveOpenFlags)) &&
+                          is_open_on_read_mount_(file);
   OpenOptions options = make_open_options(flags);
-  options.required_access = get_required_access(flags);
+  options.required_access = has_access ? 0 : get_required_access(flags);
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, options.required_access));
   // The kernel uses its size for reading, and for the descriptor's offset after an append.
   options.ignores_size =
       (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY && !page_cache_.has_readers(file);
@@ -203,7 +214,8 @@ Task<> FileOperations::mark_killed_writer(KernelFile file, ThreadState state, bo
 
 Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   using enum WriterProcesses::FlushCause;
-  if (get_file(info).is_for_mapping) co_return {};
+  if (get_file(info).is_for_mapping || std::exchange(files_.at(info.fh).is_moving, false))
+    co_return {};
   if (get_file(info).is_read_write) {
     co_await page_cache_.recover_dropped_pages(get_file(info).id);
     co_await page_cache_.check_omitted_tail(get_file(info).id, /*has_inode_lock=*/false);
@@ -295,7 +307,9 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
       .is_read_write = access_mode == O_RDWR,
       .is_append = is_append,
       .is_direct = uses_direct_reads_ || has_direct_writes || is_requested_direct,
-      .is_for_mapping = (flags & (O_ACCMODE | ipc::kMappingOpenFlags)) == ipc::kMappingOpenFlags};
+      .is_for_mapping = has_open_flags(flags, ipc::kMappingOpenFlags),
+      .is_moving = has_open_flags(flags, ipc::kMoveOpenFlags) &&
+                   is_open_on_read_mount_(opened.attributes.id)};
   files_.emplace(file.handle.value, file);
   const bool is_empty =
       (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));

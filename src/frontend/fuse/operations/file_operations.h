@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <string>
 
 #include <absl/container/btree_map.h>
@@ -42,6 +43,10 @@ class FileOperations final : public KernelFiles {
 
   /// Thread-safe.
   void set_mount_device(dev_t device) { writers_.set_mount_device(device); }
+
+  void set_read_mount_filter(std::function<bool(FileId)> is_open_on_read_mount) {
+    is_open_on_read_mount_ = std::move(is_open_on_read_mount);
+  }
 
   bool uses_direct_reads() const { return uses_direct_reads_; }
 
@@ -109,6 +114,7 @@ class FileOperations final : public KernelFiles {
   WriteCalls* const write_calls_;  ///< WRITE requests need it.
   WriterProcesses writers_;
   absl::btree_map<std::pair<uint64_t, pid_t>, AppendMode> append_modes_;  ///< By handle and thread.
+  std::function<bool(FileId)> is_open_on_read_mount_ = [](FileId) { return false; };
   std::atomic<bool> uses_direct_reads_ = false;
   CreditPool resident_overflow_{1};  ///< Using a payload in a file makes it resident.
   absl::flat_hash_map<uint64_t, KernelFile> files_;  ///< By handle.

@@ -2,8 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <absl/hash/hash.h>
-
 #include "base/task_group.h"
 #include "frontend/fuse/mount/channel.h"
 #include "frontend/fuse/mount/client_interface.h"
@@ -148,8 +146,7 @@ class ReadSession final : public ReadMount {
                         should_wait != 0);
     };
     callbacks.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, int operation) {
-      // `lock_owner` encodes a kernel address, which an open of a later node may reuse.
-      const uint64_t owner = absl::HashOf(node, info->lock_owner);
+      const uint64_t owner = get_flock_owner(node, info->lock_owner);
       post_lock_request(request, node, decode_flock(owner, operation), (operation & LOCK_NB) == 0);
     };
   }

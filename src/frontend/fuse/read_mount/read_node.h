@@ -37,6 +37,8 @@ struct ReadNode {
   const TimePoint lookup_time;
   /// Holds the locks. A revoked one fails its reads, which the descriptors must not share.
   std::optional<FileHandle> lock_handle;
+  /// Those that have requested a lock and have not released all. Of `flock`, they are descriptions.
+  std::vector<LockOwner> lock_owners;
   /// Its name is being dropped, so that FORGET follows the last descriptor or mapping.
   bool is_retired = false;
   bool is_name_dropped = false;

@@ -1,5 +1,9 @@
 #include "frontend/fuse/read_mount/read_operations.h"
 
+#include <algorithm>
+
+#include <absl/hash/hash.h>
+
 #include "frontend/fuse/mount/read_names.h"
 
 namespace mayfly {
@@ -12,6 +16,10 @@ NodeReply make_private_reply(const NodePointer& node, bool is_ignored) {
 }
 
 }  // namespace
+
+uint64_t get_flock_owner(uint64_t node_id, uint64_t kernel_owner) {
+  return absl::HashOf(node_id, kernel_owner);
+}
 
 Task<Result<NodeReply>> ReadOperations::look_up(std::string name) {
   const std::string_view text = name;
@@ -62,6 +70,12 @@ Task<Result<IoctlReply>> ReadOperations::get_read_error(uint64_t node_id) {
 
 Task<Result<std::optional<FileLock>>> ReadOperations::test_lock(uint64_t node_id, FileLock lock) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, get_node(node_id));
+  if (lock.range.begin == ipc::kLockProbeOffset) {
+    const bool may_hold_lock = std::ranges::any_of(node->lock_owners, [&](LockOwner owner) {
+      return owner.kind != LockKind::kFlock || owner.id == get_flock_owner(node_id, lock.owner.id);
+    });
+    co_return may_hold_lock ? std::optional(lock) : std::nullopt;
+  }
   co_return co_await file_system_.test_lock(node->lock_handle.value_or(node->handle), lock);
 }
 
@@ -70,6 +84,8 @@ Task<Status> ReadOperations::set_lock(uint64_t node_id, FileLock lock, std::stop
   CO_ASSIGN_OR_RETURN(const NodePointer node, get_node(node_id));
   const bool is_unlock = lock.range.type == LockType::kUnlocked;
   if (!is_unlock) nodes_.retire_node(node);
+  if (!is_unlock || lock.owner.kind == LockKind::kFlock) std::erase(node->lock_owners, lock.owner);
+  if (!is_unlock) node->lock_owners.push_back(lock.owner);
   if (!is_unlock && !node->lock_handle) {
     CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await file_system_.open_file(node->file, {}));
     if (node->lock_handle) {

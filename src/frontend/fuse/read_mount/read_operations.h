@@ -12,6 +12,10 @@ struct NodeReply {
   bool is_ignored = false;  ///< `stat` reports them, but the inode must not adopt them.
 };
 
+/// `kernel_owner` encodes the address of an open file description, which an open of a later node
+/// may reuse.
+uint64_t get_flock_owner(uint64_t node_id, uint64_t kernel_owner);
+
 /// The FUSE operations of the read mount. Methods run on the executor, for their calling thread.
 class ReadOperations {
  public:
@@ -26,6 +30,8 @@ class ReadOperations {
 
   /// Serves `kTakeReadErrorCommand`. All descriptors share the pages, so the error stays.
   Task<Result<IoctlReply>> get_read_error(uint64_t node_id);
+
+  /// Also serves `ipc::kLockProbeOffset`.
   Task<Result<std::optional<FileLock>>> test_lock(uint64_t node_id, FileLock lock);
 
   /// Without a FLUSH or RELEASE, a lock lasts until its unlock or until the node's last descriptor

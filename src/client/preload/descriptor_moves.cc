@@ -1,0 +1,214 @@
+#include "client/preload/descriptor_moves.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <charconv>
+
+#include "client/preload/descriptor_entry.h"
+#include "client/preload/descriptor_table.h"
+#include "client/preload/interpose.h"
+#include "frontend/fuse/mount/read_names.h"
+#include "frontend/fuse/mount/reopen_interface.h"
+
+namespace mayfly::preload {
+namespace {
+
+/// The arguments of the `openat` that a movable descriptor came from. Guarded by its entry's mutex.
+struct Origin {
+  int directory = 0;
+  std::array<char, kMaxMovablePathLength + 1> path = {};
+};
+
+constinit std::array<Origin, kMaxDescriptorCount> origins;
+constinit std::atomic<uint64_t> last_description_id = 0;
+
+/// Guards the set of a description's numbers. Only its holder may lock several entries.
+constinit client::Mutex move_mutex;
+
+[[gnu::constructor]] void register_move_mutex_reset() {
+  ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&move_mutex); });
+}
+
+/// Locks the entries of one movable description. Needs `move_mutex`.
+class LockedDescription {
+ public:
+  explicit LockedDescription(int descriptor) : first_(descriptor), end_(descriptor + 1) {
+    DescriptorEntry& entry = get_entry(descriptor);
+    entry.mutex.lock();
+    const uint64_t id = entry.description_id;
+    if (id != 0 && entry.has_duplicate) {
+      first_ = 0;
+      end_ = get_descriptor_limit();
+    }
+    entry.mutex.unlock();
+    for (int number = first_; number < end_; ++number)
+      is_member_[number] = id != 0 && try_lock_member(number, id);
+  }
+
+  ~LockedDescription() {
+    visit_members([](int number) {
+      get_entry(number).file_mutex.unlock();
+      get_entry(number).mutex.unlock();
+    });
+  }
+
+  LockedDescription(const LockedDescription&) = delete;
+  LockedDescription& operator=(const LockedDescription&) = delete;
+
+  bool contains(int descriptor) const { return is_member_[descriptor]; }
+
+  void visit_members(auto visit) const {
+    for (int number = first_; number < end_; ++number) {
+      if (is_member_[number]) visit(number);
+    }
+  }
+
+ private:
+  static bool try_lock_member(int number, uint64_t id) {
+    DescriptorEntry& entry = get_entry(number);
+    if (entry.description_id != id) return false;
+    entry.mutex.lock();
+    if (entry.description_id == id && !is_entry_current(number)) entry.description_id = 0;
+    if (entry.description_id != id) {
+      entry.mutex.unlock();
+      return false;
+    }
+    entry.file_mutex.lock();
+    return true;
+  }
+
+  static constinit inline std::array<bool, kMaxDescriptorCount> is_member_ = {};
+  int first_;
+  int end_;
+};
+
+/// A direct system call may have taken a lock, which would end with the description.
+bool may_hold_lock(int descriptor) {
+  struct flock probe = {.l_type = F_RDLCK, .l_start = ipc::kLockProbeOffset, .l_len = 1};
+  return call_kernel(SYS_fcntl, descriptor, F_OFD_GETLK, &probe) != 0 || probe.l_type != F_UNLCK;
+}
+
+/// Opens the file of the movable `descriptor` by its path if that still names it, and else by id.
+FileDescriptor open_replacement(int descriptor, int flags) {
+  client::InodeIdentity file = get_entry(descriptor).file.get_identity();
+  const client::Connection* const connection = client::connect_to_device(file.device);
+  if (connection == nullptr) return {};
+  file.device = client::find_mount_of_device(file.device)->device;
+  const Origin& origin = origins[descriptor];
+  // The close of another file would release the process's record locks on that.
+  if (client::identify_store_path(origin.directory, origin.path.data()) == file) {
+    FileDescriptor opened(::openat(origin.directory, origin.path.data(), flags));
+    if (opened && client::identify_descriptor(opened.get()) == file) return opened;
+  }
+  return FileDescriptor(
+      connection->get_read_mount().open_on_main_mount(decode_inode_number(file.inode), flags));
+}
+
+bool replace_description(int descriptor, const LockedDescription& description) {
+  const int status_flags = ::fcntl(descriptor, F_GETFL);
+  const FileDescriptor replacement = open_replacement(
+      descriptor, ipc::kMoveOpenFlags | kDirectOpenFlag | O_CLOEXEC | (status_flags & O_NOFOLLOW));
+  if (!replacement || ::fcntl(replacement.get(), F_SETFL, status_flags) != 0 ||
+      ::lseek(replacement.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET) < 0) {
+    return false;
+  }
+  const std::optional<client::MountedFile> file = client::find_mounted_file(replacement.get());
+  if (!file) return false;
+  description.visit_members([&](int number) {
+    DescriptorEntry& entry = get_entry(number);
+    const bool has_duplicate = entry.has_duplicate;
+    const int flags = (::fcntl(number, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
+    if (::dup3(replacement.get(), number, flags) == number) entry.assign_file(*file);
+    entry.description_id = 0;
+    entry.offset_user_count = has_duplicate ? 1 : 0;
+  });
+  return true;
+}
+
+void pin_description(const LockedDescription& description) {
+  description.visit_members([](int number) {
+    get_entry(number).description_id = 0;
+    ++get_entry(number).offset_user_count;
+  });
+}
+
+bool move_description(int descriptor, bool pins_on_failure) {
+  bool stays_movable = false;
+  run_in_scope(is_movable(descriptor), [&] {
+    const std::lock_guard lock(move_mutex);
+    const LockedDescription description(descriptor);
+    if (!description.contains(descriptor)) return;
+    if (may_hold_lock(descriptor)) return pin_description(description);
+    if (replace_description(descriptor, description)) return;
+    if (pins_on_failure) return pin_description(description);
+    stays_movable = true;
+  });
+  return !stays_movable;
+}
+
+/// Needs both mutexes of the entry of `descriptor`.
+void assign_movable_file(int descriptor, const client::MountedFile& file, uint64_t description_id,
+                         int directory, std::string_view path) {
+  get_entry(descriptor).assign_file(file);
+  get_entry(descriptor).description_id = description_id;
+  origins[descriptor].directory = directory;
+  *std::ranges::copy(path, origins[descriptor].path.data()).out = '\0';
+}
+
+}  // namespace
+
+bool is_movable(int descriptor) {
+  return is_tracked(descriptor) && get_entry(descriptor).description_id != 0;
+}
+
+void track_movable_file(int descriptor, const client::MountedFile& file, int directory,
+                        std::string_view path) {
+  run_in_scope(true, [&] {
+    DescriptorEntry& entry = add_entry(descriptor);
+    const std::lock_guard lock(entry.mutex);
+    const std::lock_guard file_lock(entry.file_mutex);
+    assign_movable_file(descriptor, file, ++last_description_id, directory, path);
+  });
+}
+
+bool move_descriptor(int descriptor) {
+  return move_description(descriptor, /*pins_on_failure=*/false);
+}
+
+void move_or_pin_descriptor(int descriptor) {
+  move_description(descriptor, /*pins_on_failure=*/true);
+}
+
+void move_linked_descriptor(const char* path) {
+  if (last_description_id == 0) return;
+  const std::string_view text = client::read_path_argument(path);
+  const size_t name_offset = text.rfind('/') + 1;
+  // A name alone may be relative to such a directory.
+  if (name_offset != 0 && !std::string_view(text.data(), name_offset).ends_with("fd/")) return;
+  int descriptor = -1;
+  if (std::from_chars(text.begin() + name_offset, text.end(), descriptor).ptr == text.end())
+    move_descriptor(descriptor);
+}
+
+int duplicate_movable_descriptor(int source, absl::FunctionRef<int()> duplicate) {
+  const std::lock_guard move_lock(move_mutex);
+  DescriptorEntry& entry = get_entry(source);
+  const std::lock_guard lock(entry.mutex);
+  if (entry.description_id == 0 || !is_entry_current(source)) return client::kUseMount;
+  const int target = duplicate();
+  if (target < 0) return -errno;
+  if (!is_trackable(target)) {
+    ::close(target);
+    return client::kUseMount;
+  }
+  DescriptorEntry& target_entry = add_entry(target);
+  const std::lock_guard target_lock(target_entry.mutex);
+  const std::lock_guard target_file_lock(target_entry.file_mutex);
+  assign_movable_file(target, entry.file.get_description(), entry.description_id,
+                      origins[source].directory, origins[source].path.data());
+  entry.has_duplicate = target_entry.has_duplicate = true;
+  return target;
+}
+
+}  // namespace mayfly::preload
