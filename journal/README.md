@@ -9,9 +9,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
-- [A resumed job finds a result that its glob should have removed](bugs/checkpoint-glob-misses-restorable-result.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
-- [A resumed job that numbers a file from a listing replaces an earlier result](bugs/checkpoint-listing-omits-earlier-results.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
 - [A resumed job succeeds without a result that was never closed or synced before a kill](bugs/checkpoint-unsynced-result-is-not-reported.md)
@@ -136,6 +134,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The removal of a flag file was committed without the append before it](bugs/checkpoint-flag-removal-without-append.md)
 - [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
 - [In a full store, a commit replaced the only copy of a restored file](bugs/checkpoint-full-store-loses-restored-file.md)
+- [A resumed job finds a result that its glob should have removed](bugs/checkpoint-glob-misses-restorable-result.md)
 - [A part that was overwritten and grew counted as a log](bugs/checkpoint-growing-part-counts-as-log.md)
 - [A result that changed during every copy was never saved](bugs/checkpoint-growing-result-is-never-saved.md)
 - [A half-overwritten open file replaces its committed version if it has also grown](bugs/checkpoint-grown-overwrite-is-committed-torn.md)
@@ -159,6 +158,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
 - [A restart sets committed results aside if their name later gets another file type](bugs/checkpoint-later-file-hides-committed-directory.md)
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
+- [A resumed job that numbers a file from a listing replaces an earlier result](bugs/checkpoint-listing-omits-earlier-results.md)
 - [A `--log-dir` in the checkpoint's `ARCHIVE_DIR` prevents every restart](bugs/checkpoint-log-directory-blocks-restart.md)
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
 - [Removed input returned if the launching host lacked the input's mount](bugs/checkpoint-login-host-restores-removed-input.md)
@@ -168,6 +168,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
 - [Renaming a backup directory commits a half-written generation](bugs/checkpoint-moved-backup-completes-generation.md)
 - [A killed restart of a moved checkpoint could not be repeated](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md)
+- [A resumed job renames or removes a directory without its earlier results](bugs/checkpoint-moved-directory-lacks-earlier-results.md)
 - [A restart lacks an empty result directory that was renamed after the commit](bugs/checkpoint-moved-empty-result-directory-is-lost.md)
 - [The commit of a renamed open file made its restore fail](bugs/checkpoint-moved-file-link-fails-import.md)
 - [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
@@ -224,6 +225,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a revert to the previous commit, an in-place job's report does not verify](bugs/checkpoint-reverted-in-place-job-fails-verification.md)
 - [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
 - [A resumed job fails although it has written a withheld result again, with an older mtime](bugs/checkpoint-rewritten-result-with-old-mtime-fails-job.md)
+- [A resumed job that rotates or edits a result gets 123 or a false warning](bugs/checkpoint-rotated-result-is-partial.md)
 - [A program that rotated its checkpoints and logged got exit code 123](bugs/checkpoint-rotation-replaces-exit-code.md)
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
 - [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)

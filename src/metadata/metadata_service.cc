@@ -61,7 +61,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<ExtendFile, CheckWriteSpace, AwaitWrites, UpdateMounts>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, RestoreEntry, ImportChunk>(server);
-  handle_requests<GetImportState, ListImportFailures>(server);
+  handle_requests<GetImportState, ListImportFailures, GetRestoredSource>(server);
   context.endpoint.handle_calls<ListShards>([&server](CallContext&, ListShards listing) {
     return serve_shard_listing(server, std::move(listing));
   });

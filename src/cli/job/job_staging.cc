@@ -305,6 +305,7 @@ Status JobStaging::protect_earlier_results() {
           get_posix_archive(), get_control_directory(get_first_checkpoint(plan_)), copied_inputs_));
   for (Transfer& transfer : plan_.transfers) {
     if (transfer.is_checkpoint) continue;
+    transfer.result_directory = transfer.archive_directory;
     transfer.replaced_directory =
         staging::get_replaced_directory(transfer.archive_directory, plan_.policy.job_label);
     for (const StagedInput& input : copied_inputs_) {

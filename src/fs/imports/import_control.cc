@@ -11,15 +11,15 @@ RequestScope make_scope(Client& client, Duration timeout) {
   return {client.node.membership.get_lease_id(), client.shards.make_deadline(timeout), true};
 }
 
-Task<Result<FileId>> send_restoration(Client& client, const RestoreEntry& request,
-                                      RequestScope scope) {
+Task<Result<RestoreEntry::Reply>> send_restoration(Client& client, const RestoreEntry& request,
+                                                   RequestScope scope) {
   const ShardId shard =
       client.node.layout.get_entry_shard(request.name.directory, request.name.name);
   DirectoryChange change(client, request.name.directory);
   CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
-  Result<FileId> file = co_await client.shards.call(shard, request, scope);
-  co_await DirectoryChange::finish_change(std::move(change), shard, file.get_code(), scope);
-  co_return file;
+  Result<RestoreEntry::Reply> reply = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(change), shard, reply.get_code(), scope);
+  co_return reply;
 }
 
 }  // namespace
@@ -47,14 +47,23 @@ Task<Result<FileId>> ImportControl::begin_import(BeginImport request, Duration t
   co_return kRootDirectory;
 }
 
-Task<Result<FileId>> ImportControl::restore_entry(RestoreEntry request, Duration timeout) {
+Task<Result<RestoreEntry::Reply>> ImportControl::restore_entry(RestoreEntry request,
+                                                               Duration timeout) {
   CO_RETURN_IF_ERROR(
       co_await wait_for_part(client_, {request.name.directory}, ImportAccess::kChange, timeout));
-  Result<FileId> file = co_await retry_operation(
+  Result<RestoreEntry::Reply> reply = co_await retry_operation(
       client_.node, {client_.shards.make_deadline(timeout)},
       std::bind_front(send_restoration, std::ref(client_), std::cref(request)));
-  if (file.get_code() < kOutcomeUnknown && file.get_code() != ETIMEDOUT) co_return file;
-  co_return Error{EIO, file.get_error().to_string()};
+  if (reply.get_code() < kOutcomeUnknown && reply.get_code() != ETIMEDOUT) co_return reply;
+  co_return Error{EIO, reply.get_error().to_string()};
+}
+
+Task<Result<std::string>> ImportControl::get_restored_source(FileId file, Duration timeout) {
+  const GetRestoredSource request{file};
+  Result<std::string> path = co_await client_.shards.call(
+      get_inode_shard(file), request, {.deadline = client_.shards.make_deadline(timeout)});
+  if (path) co_return path;
+  co_return Error{EIO, path.get_error().to_string()};
 }
 
 Task<Status> ImportControl::wait_for_data(FileId file, uint64_t size, Duration timeout) {

@@ -31,8 +31,9 @@ class ImportControl {
   /// Fails with kConflict until applications may use the directory.
   Task<Result<FileId>> begin_import(BeginImport request, Duration timeout);
 
-  /// These two hide failover, and fail as the methods of `FileSystem` do.
-  Task<Result<FileId>> restore_entry(RestoreEntry request, Duration timeout);
+  /// These three hide failover, and fail as the methods of `FileSystem` do.
+  Task<Result<RestoreEntry::Reply>> restore_entry(RestoreEntry request, Duration timeout);
+  Task<Result<std::string>> get_restored_source(FileId file, Duration timeout);
   Task<Status> wait_for_data(FileId file, uint64_t size, Duration timeout);
 
   Task<Result<ImportState>> query_state(Duration timeout);

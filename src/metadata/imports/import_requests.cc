@@ -41,7 +41,8 @@ FileId add_imported_entry(const MetadataShard& shard, Mutation& mutation, const 
   FileId file{shard.allocate_id(mutation)};
   if (!source.file.path.empty()) {
     file.value |= kImportedIdBit;
-    add_import(shard, mutation, file, inode, source);
+    const bool is_lazy = restoration != nullptr && !restoration->has_dead_writer;
+    add_import(shard, mutation, file, inode, source, is_lazy);
   }
   put_inode(mutation, file, inode);
   put_record(mutation, make_entry_key(name), {file, source.type});
@@ -177,29 +178,38 @@ Task<Status> serve_request(MetadataOperation operation, const ImportEntry& reque
   co_return {};
 }
 
-Task<Result<FileId>> serve_request(MetadataOperation operation, const RestoreEntry& request) {
+Task<Result<RestoreEntry::Reply>> serve_request(MetadataOperation operation,
+                                                const RestoreEntry& request) {
   MetadataShard& shard = operation.shard;
-  const RecordKey<FileId> token_key = make_import_token_key(request.token);
-  const auto find_bound_file = [&]() -> std::optional<FileId> {
+  const RecordKey<RestoreEntry::Reply> token_key{make_import_token_key(request.token).bytes};
+  const auto find_binding = [&]() -> std::optional<RestoreEntry::Reply> {
     if (is_bug_planted("restore_ignores_token")) return std::nullopt;
     return load_record(shard.get_store(), token_key);
   };
-  if (const std::optional<FileId> file = find_bound_file()) co_return *file;
+  if (const auto binding = find_binding()) co_return *binding;
   std::optional<SourceEntry> source;
   if (!shard.load_entry(request.name)) {
     CO_ASSIGN_OR_RETURN(source, co_await read_restored_entry(shard, request));
   }
   CO_ASSIGN_OR_RETURN(const LatchedEntry existing,
                       co_await latch_entry(shard, request.name, kNoTransaction));
-  if (const std::optional<FileId> file = find_bound_file()) co_return *file;
+  if (const auto binding = find_binding()) co_return *binding;
   Mutation mutation;
-  FileId file = existing.entry ? existing.entry->file : FileId();
+  RestoreEntry::Reply binding{existing.entry ? existing.entry->file : FileId()};
   if (!existing.entry && source)
-    file = add_imported_entry(shard, mutation, request.name, *source, &request);
-  put_record(mutation, token_key, file);
+    binding = {add_imported_entry(shard, mutation, request.name, *source, &request), true};
+  put_record(mutation, token_key, binding);
   CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
   shard.get_imports().start_background_imports();
-  co_return file;
+  co_return binding;
+}
+
+Task<Result<std::string>> serve_request(MetadataOperation operation,
+                                        const GetRestoredSource& request) {
+  const Result<Inode> inode = operation.shard.load_inode(request.file);
+  const std::optional<Import> import = load_import(operation.shard.get_store(), request.file);
+  const bool is_unchanged = inode && inode->version == kImportedVersion;
+  co_return is_unchanged&& import && import->is_lazy ? import->source.path : std::string();
 }
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ImportChunk& request) {

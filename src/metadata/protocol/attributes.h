@@ -31,8 +31,8 @@ enum class FileOrigin : uint8_t {
   kExclusive,    ///< It was created with O_EXCL; see fs/api/file_origin.h.
   kUntruncated,  ///< It was created with neither flag.
   kAppended,     ///< An append wrote its first byte, before any truncate.
-  /// An earlier attempt's result, which the job may have tried to remove by means of a listing.
-  kRestoredAfterListing,
+  /// An earlier attempt's result, which that attempt may have moved to another result's name.
+  kRestoredDuplicate,
 };
 
 /// How a writer has died. A truncate to 0 clears that mark, and so does the close of a node that

@@ -11,6 +11,7 @@ namespace {
 enum class Table : char {
   kPendingDirectories = 'D',
   kPendingFiles = 'R',
+  kLazyFiles = 'L',
   kFailedImports = 'X',
   kBitmaps = 'B',
   kHoles = 'H',
@@ -35,9 +36,9 @@ Table get_pending_table(FileType type) {
 }
 
 RecordKey<Import> make_import_key(const Import& import) {
-  return make_table_key<Import>(
-      import.has_failed ? Table::kFailedImports : get_pending_table(import.type),
-      import.file.value);
+  const Table table = import.is_lazy ? Table::kLazyFiles : get_pending_table(import.type);
+  return make_table_key<Import>(import.has_failed ? Table::kFailedImports : table,
+                                import.file.value);
 }
 
 RecordKey<uint64_t> make_bitmap_key(FileId file, uint64_t chunk_index) {
@@ -85,8 +86,8 @@ RecordKey<FileId> make_import_token_key(uint64_t token) {
 }
 
 std::optional<Import> load_import(const ShardStore& store, FileId file) {
-  for (const Table table :
-       {Table::kPendingFiles, Table::kPendingDirectories, Table::kFailedImports}) {
+  for (const Table table : {Table::kPendingFiles, Table::kPendingDirectories, Table::kLazyFiles,
+                            Table::kFailedImports}) {
     if (auto import = load_record(store, make_table_key<Import>(table, file.value))) return import;
   }
   return std::nullopt;
@@ -138,16 +139,16 @@ ListImportFailures::Reply list_import_failures(const ShardStore& store, std::str
 }
 
 void add_import(const MetadataShard& shard, Mutation& mutation, FileId file, Inode& inode,
-                const SourceEntry& source) {
+                const SourceEntry& source, bool is_lazy) {
   const uint64_t size = source.file.size;
-  if (source.type != FileType::kDirectory) {
+  if (source.type != FileType::kDirectory && !is_lazy) {
     auto totals = load_record(shard.get_store(), make_totals_key()).value_or(ImportTotals{});
     totals.add_totals({1, size, source.allocated_bytes});
     put_record(mutation, make_totals_key(), totals);
-    if (source.type == FileType::kSymlink || size == 0) return;
   }
+  if (source.type == FileType::kSymlink || (source.type == FileType::kRegular && size == 0)) return;
   inode.is_importing = true;
-  const Import import{file, source.type, source.file, size};
+  const Import import{file, source.type, source.file, size, 0, false, is_lazy};
   put_record(mutation, make_import_key(import), import);
 }
 

@@ -4,11 +4,12 @@
 //
 //   D directory        Import         a directory that is not yet listed
 //   R file             Import         a regular file with missing chunks
-//   X file             Import         either of them after a failure
+//   L file             Import         the same, if chunks are imported only on demand
+//   X file             Import         any of them after a failure
 //   B file page        uint64_t       a bit for each of 64 chunks, set if the chunk has arrived
 //   H file end         uint64_t       the first chunk of a hole that ends before chunk `end`
 //   F file [name]      ImportFailure  a line of the report; it outlasts the file
-//   S token            FileId         the reply to a `BeginImport`
+//   S token            FileId         the reply to a `BeginImport`, or that to a `RestoreEntry`
 //   T 0                ImportTotals
 //
 // An inode has an `Import` beside it exactly while `is_importing` is set.
@@ -26,13 +27,14 @@ struct Import {
   uint64_t end = 0;  ///< The source's size, or the smallest size that a truncate has set.
   uint64_t first_missing_chunk = 0;
   bool has_failed = false;
+  bool is_lazy = false;  ///< No background work imports it, and `ImportTotals` omit it.
 };
 
 RecordKey<FileId> make_import_token_key(uint64_t token);
 
 std::optional<Import> load_import(const ShardStore& store, FileId file);
 
-/// Returns the import of `type` with the lowest id from `first` on that has not failed.
+/// Returns the import of `type` with the lowest id from `first` on, except failed and lazy ones.
 std::optional<Import> find_pending_import(const ShardStore& store, FileType type, FileId first);
 
 /// Returns the index of the first chunk from `first_index` on that has not arrived.
@@ -47,7 +49,7 @@ ListImportFailures::Reply list_import_failures(const ShardStore& store, std::str
 
 /// Counts `source`, and adds an import for its contents unless `inode` already has them all.
 void add_import(const MetadataShard& shard, Mutation& mutation, FileId file, Inode& inode,
-                const SourceEntry& source);
+                const SourceEntry& source, bool is_lazy = false);
 
 /// Gives up the source's data beyond `inode.size`. No chunk of `file` may be in flight.
 void truncate_import(const MetadataShard& shard, Mutation& mutation, FileId file, Inode& inode);

@@ -1,6 +1,7 @@
 #include "staging/checkpoint/input_comparison.h"
 
 #include "staging/precopy/continued_results.h"
+#include "staging/precopy/restored_files.h"
 #include "staging/transfer/archive_checksum.h"
 #include "staging/transfer/paths.h"
 
@@ -160,11 +161,17 @@ Task<Result<bool>> must_keep_result(WorkerContext& context, const Attempt& attem
                                     std::optional<uint64_t> checksum) {
   const Transfer& transfer = attempt.get_job().transfer;
   if (transfer.replaced_directory.empty()) co_return false;
-  if (source.origin == FileOrigin::kRestoredAfterListing) {
-    CO_RETURN_IF_ERROR(co_await check_restoration_after_listing(context, attempt, path, source));
+  if (source.origin == FileOrigin::kRestoredDuplicate) {
+    CO_RETURN_IF_ERROR(co_await check_restored_duplicate(context, attempt, path, source));
     co_return false;
   }
   const std::vector<std::string> input_paths = list_input_paths(transfer, path, false);
+  if (may_continue_file(source) || !input_paths.empty()) {
+    // The job has had the earlier file, and has kept, moved or replaced its bytes itself.
+    CO_ASSIGN_OR_RETURN(const bool was_restored,
+                        co_await was_result_restored(context.environment, transfer, path));
+    if (was_restored) co_return false;
+  }
   const ChecksumCache::Key key = ChecksumCache::make_key(source);
   InputComparison comparison(context, attempt, source,
                              checksum ? checksum : context.checksums.find_checksum(key));

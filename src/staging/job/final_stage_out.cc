@@ -62,6 +62,7 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
           .mount = transfer.mount,
           .allowed_unclosed = transfer.allowed_unclosed,
           .has_command_succeeded = transfer.has_command_succeeded,
+          .result_directory = transfer.result_directory,
           .store_mounts = transfer.store_mounts};
 }
 

@@ -44,8 +44,8 @@ Task<Status> check_continuation(const WorkerContext& context, const Attempt& att
   co_return {};
 }
 
-Task<Status> check_restoration_after_listing(const WorkerContext& context, const Attempt& attempt,
-                                             std::string path, Attributes source) {
+Task<Status> check_restored_duplicate(const WorkerContext& context, const Attempt& attempt,
+                                      std::string path, Attributes source) {
   const Transfer& transfer = attempt.get_job().transfer;
   if (source.registration_count == 0 || context.published_copies.has_copy(source.id, path) ||
       transfer.allows_unclosed(strip_directory(path, transfer.archive_directory)))
@@ -56,7 +56,7 @@ Task<Status> check_restoration_after_listing(const WorkerContext& context, const
   if (earlier && earlier->size == source.size) co_return {};
   co_return Error{kFileNotClosed,
                   "the resumed job has continued an earlier attempt's file that it may have "
-                  "moved, or meant to remove"};
+                  "moved"};
 }
 
 }  // namespace mayfly::staging

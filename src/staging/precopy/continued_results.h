@@ -12,9 +12,9 @@ namespace mayfly::staging {
 Task<Status> check_continuation(const WorkerContext& context, const Attempt& attempt,
                                 std::string path, Attributes source, bool replaces_result);
 
-/// Fails likewise if `source` has been written and differs in size from the result at `path`. The
-/// job may have meant to remove the restored bytes first, as with `rm -f *.csv`.
-Task<Status> check_restoration_after_listing(const WorkerContext& context, const Attempt& attempt,
-                                             std::string path, Attributes source);
+/// Fails likewise if `source` has been written and differs in size from the result at `path`. It
+/// has `FileOrigin::kRestoredDuplicate`, so the job may rely on the absence of the restored bytes.
+Task<Status> check_restored_duplicate(const WorkerContext& context, const Attempt& attempt,
+                                      std::string path, Attributes source);
 
 }  // namespace mayfly::staging

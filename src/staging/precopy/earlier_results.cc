@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "staging/archive/archive_files.h"
-#include "staging/archive/archive_source.h"
 #include "staging/archive/path_aliases.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/precopy/precopy_recovery.h"
@@ -72,8 +71,7 @@ class IndexBuilder {
       : archive_(archive), plan_(plan), stage_out_(stage_out) {}
 
   Result<EarlierResults> read_results(const std::string& control_directory) {
-    results_ = {stage_out_.store_path, stage_out_.archive_directory,
-                encode_source_filter({.mount = stage_out_.mount}),
+    results_ = {stage_out_.store_path, stage_out_.archive_directory, stage_out_.mount,
                 get_removal_directory(control_directory)};
     const auto add_removal = [&](const ListedEntry& entry) {
       removal_names_.insert(entry.name);
@@ -204,6 +202,34 @@ auto EarlierResults::find_withheld_copy(std::string_view path) const -> const Wi
 std::string EarlierResults::get_archive_path(std::string_view path) const {
   if (!is_store_path_within(path, store_path)) return "";
   return join_path(archive_directory, strip_directory(path, store_path));
+}
+
+Status EarlierResults::list_names(Archive& archive, const std::string& path,
+                                  std::vector<std::string>& names) const {
+  if (!has_entry(path, FileType::kDirectory)) return {};
+  const std::string archive_path = get_archive_path(path);
+  if (archive_path.empty()) {
+    names.push_back(split_path(strip_directory(store_path, path)).front());
+    return {};
+  }
+  for (const WithheldCopy& copy : withheld_copies) {
+    if (get_parent_path(copy.path) == path) names.push_back(get_last_component(copy.path));
+  }
+  const Status status = visit_entries(archive, archive_path, [&](const ListedEntry& entry) {
+    const std::string entry_path = join_path(path, entry.name);
+    if (has_entry(entry_path, FileType::kRegular) || has_entry(entry_path, FileType::kDirectory))
+      names.push_back(entry.name);
+    return Status();
+  });
+  return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
+}
+
+Status EarlierResults::erase_removal(Archive& archive, const std::string& path) const {
+  ASSIGN_OR_RETURN(const auto version, find_entry(archive, get_archive_path(path)));
+  if (!version) return {};
+  const Status status =
+      archive.unlink_file(join_path(removal_directory, get_removal_name(path, *version)));
+  return status ? archive.sync_directory(removal_directory, {}) : ignore_error(status, ENOENT);
 }
 
 Status EarlierResults::record_removal(Archive& archive, const std::string& path,

@@ -17,7 +17,7 @@ struct EarlierResults {
 
   std::string store_path;
   std::string archive_directory;
-  std::string source_filter;  ///< See `SourceFile`.
+  std::optional<ArchiveMount> mount;
   /// Has an empty file for each version of a result that an attempt has removed or renamed.
   std::string removal_directory;
   std::vector<uint64_t> keys;  ///< Sorted. Of the results and of all their ancestors.
@@ -33,9 +33,17 @@ struct EarlierResults {
   /// Returns an empty string for an ancestor of `store_path`.
   std::string get_archive_path(std::string_view path) const;
 
+  /// Adds the names of the results and directories in the directory `path` to `names`: at least
+  /// those for which `has_entry` holds and whose source exists. It blocks.
+  Status list_names(Archive& archive, const std::string& path,
+                    std::vector<std::string>& names) const;
+
   /// Keeps later attempts from restoring the present versions of the results at and below `path`.
   /// It blocks.
   Status record_removal(Archive& archive, const std::string& path, FileType type) const;
+
+  /// Reverts `record_removal` for the file `path`. It blocks.
+  Status erase_removal(Archive& archive, const std::string& path) const;
 };
 
 using ResultIndex = std::vector<EarlierResults>;

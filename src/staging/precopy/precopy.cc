@@ -13,6 +13,7 @@
 #include "staging/checkpoint/input_comparison.h"
 #include "staging/precopy/evicted_precopies.h"
 #include "staging/precopy/hidden_names.h"
+#include "staging/precopy/restored_files.h"
 #include "staging/transfer/store_directory.h"
 
 namespace mayfly::staging {
@@ -175,6 +176,9 @@ class Precopier final : public Copier {
     }
     CO_RETURN_IF_ERROR(source);
     const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, entry.name));
+    CO_ASSIGN_OR_RETURN(const bool is_unchanged,
+                        co_await is_unchanged_result(environment_, job_.transfer, path, *source));
+    if (is_unchanged) co_return skipped;
     const auto published = published_copies_.find_copy(*source, path, job_.transfer);
     if (published && (!job_.transfer.has_committed_precopies || job_.mode == JobMode::kBacklog))
       co_return skipped;

@@ -23,6 +23,8 @@ void inherit_result_protection(Transfer& transfer, const StageOutPlan& plan) {
     transfer.replaced_directory =
         suffix ? join_path(planned.replaced_directory, *suffix)
                : get_replaced_directory(transfer.archive_directory, plan.policy.job_label);
+    transfer.result_directory =
+        suffix ? join_path(planned.archive_directory, *suffix) : transfer.archive_directory;
     transfer.inputs = planned.inputs;
     if (!suffix) continue;
     for (const std::string& directory : planned.withheld_directories)

@@ -1,7 +1,7 @@
 #pragma once
 
-// Results are not restored. So if a resumed job appends to or updates a result of an earlier
-// attempt, it begins a new file, which would take the name of the earlier contents. So would a
+// If a resumed job appends to or updates a result of an earlier attempt that has not been restored,
+// it begins a new file, which would take the name of the earlier contents. So would a
 // file that the earlier attempt has changed and that is staged in again (see
 // staging/checkpoint/input_comparison.h).
 

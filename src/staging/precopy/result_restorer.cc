@@ -1,13 +1,15 @@
 #include "staging/precopy/result_restorer.h"
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/task_group.h"
 #include "fs/api/forwarding_file_system.h"
 #include "fs/imports/import_control.h"
 #include "staging/archive/archive_files.h"
+#include "staging/archive/archive_source.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/precopy/earlier_results.h"
+#include "staging/precopy/restored_files.h"
 #include "staging/transfer/memory_charge.h"
 
 namespace mayfly::staging {
@@ -18,6 +20,7 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr LeaseId kFirstLease{1};
 /// The cached names of a node without a lease could form a cycle.
 constexpr int kMaxPathDepth = 2048;
+constexpr size_t kRestorationConcurrency = 32;
 
 struct LoadResultIndex {
   static constexpr std::string_view kName = "staging.LoadResultIndex";
@@ -25,20 +28,14 @@ struct LoadResultIndex {
   using Reply = Empty;
 };
 
-/// Names the symlink of `kHiddenDirectory` whose target is the id of the importing file.
-std::string get_import_note_name(std::string_view archive_path) {
-  return fmt::format("_imported_{:016x}", hash_name(archive_path));
-}
-
-/// Names the symlink of `kHiddenDirectory` which says that the job has listed `directory`.
+/// Names the note which says that all earlier entries of `directory` have been restored.
 std::string get_listing_note_name(FileId directory) {
   return fmt::format("_listed_{:016x}", directory.value);
 }
 
-Task<Status> add_note(FileSystem& file_system, std::string name, FileId file) {
-  const Result<Attributes> note = co_await file_system.make_symlink(
-      kHiddenDirectory, std::move(name), std::to_string(file.value));
-  co_return note ? Status() : ignore_error(note.get_error(), EEXIST);
+/// Names the note which says that the job has created or looked up `directory`.
+std::string get_claim_note_name(FileId directory) {
+  return fmt::format("_claimed_{:016x}", directory.value);
 }
 
 class ResultRestorer final : public ForwardingFileSystem {
@@ -73,22 +70,21 @@ class ResultRestorer final : public ForwardingFileSystem {
 
   Task<Result<Attributes>> make_directory(FileId directory, std::string name,
                                           uint32_t mode) override {
-    Result<Attributes> created = co_await get_target().make_directory(directory, name, mode);
-    add_cached_directory(directory);
-    if (created) add_directory({directory, std::move(name)}, created->id);
-    co_return created;
+    if (!is_active()) return get_target().make_directory(directory, std::move(name), mode);
+    return make_or_claim_directory({directory, std::move(name)}, mode);
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
-    if (!directories_.contains(cursor.directory)) return get_target().read_directory(cursor);
-    return note_and_list(cursor);
+    return is_active() ? restore_and_list(cursor) : get_target().read_directory(cursor);
   }
 
   Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
                                                   uint32_t max_count) override {
-    CO_RETURN_IF_ERROR(co_await note_listing(directory));
-    co_return co_await get_target().read_sorted_entries(directory, std::move(after_name),
-                                                        max_count);
+    CO_RETURN_IF_ERROR(co_await restore_children(directory));
+    CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await get_target().read_sorted_entries(
+                                                directory, std::move(after_name), max_count));
+    add_listed_directories(directory, page.entries);
+    co_return page;
   }
 
   Task<Status> unlink_file(FileId directory, std::string name) override {
@@ -110,51 +106,69 @@ class ResultRestorer final : public ForwardingFileSystem {
                          get_target().remove_directory_if(directory, name, expected));
   }
 
+  Task<Status> remove_unannotated_directory(FileId directory, std::string name) override {
+    return start_removal({directory, name},
+                         get_target().remove_unannotated_directory(directory, name));
+  }
+
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
-    return start_removal(
-        {directory, name},
+    return start_rename(
+        {directory, name}, {new_directory, new_name},
         get_target().rename_entry(directory, name, new_directory, new_name, may_replace));
   }
 
   Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
                              std::string new_name, FileId expected) override {
-    return start_removal(
-        {directory, name},
+    return start_rename(
+        {directory, name}, {new_directory, new_name},
         get_target().replace_entry(directory, name, new_directory, new_name, expected));
   }
 
   Task<Status> rename_file(FileId directory, std::string name, FileId new_directory,
                            std::string new_name, bool may_replace) override {
-    return start_removal({directory, name}, get_target().rename_file(directory, name, new_directory,
-                                                                     new_name, may_replace));
+    return start_rename(
+        {directory, name}, {new_directory, new_name},
+        get_target().rename_file(directory, name, new_directory, new_name, may_replace));
   }
 
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
                               std::string new_name, EntryCondition condition,
                               PathLeaseFlag was_path_leased) override {
-    return start_removal({directory, name}, get_target().rename_file_if(
-                                                directory, name, new_directory, new_name,
-                                                std::move(condition), std::move(was_path_leased)));
+    return start_rename(
+        {directory, name}, {new_directory, new_name},
+        get_target().rename_file_if(directory, name, new_directory, new_name, std::move(condition),
+                                    std::move(was_path_leased)));
   }
 
  private:
   using LookupMethod = decltype(&FileSystem::look_up);
+  struct Directory;
+  using DirectoryRef = std::shared_ptr<Directory>;
 
   /// An earlier result, or an ancestor of one.
   struct EarlierEntry {
+    DirectoryRef parent;
     EntryName name;
     std::string path;
     FileType type = FileType::kDirectory;
     const EarlierResults* results = nullptr;
+
+    /// Returns whether this is the directory of a stage-out, or an ancestor of that.
+    bool is_stage_out_root() const {
+      return type == FileType::kDirectory && path.size() <= results->store_path.size();
+    }
   };
 
-  /// A directory that this node has seen at the path of an earlier one.
+  /// A directory that this node has last seen at the path of an earlier one.
   struct Directory {
+    FileId id;
     EarlierEntry entry;
     /// No other directory has had the path in this attempt. Empty until a request has shown it.
     std::optional<bool> is_first;
-    bool is_listed = false;
+    bool is_listed = false;   ///< See `get_listing_note_name`.
+    bool is_claimed = false;  ///< See `get_claim_note_name`.
+    CreditPool listing_mutex{1};
   };
 
   /// A node that has joined may have missed `LoadResultIndex`.
@@ -176,15 +190,15 @@ class ResultRestorer final : public ForwardingFileSystem {
     for (const EarlierResults& results : *index) key_count += results.keys.size();
     CO_RETURN_IF_ERROR(charge_.set_bytes(key_count * sizeof(uint64_t)));
     index_ = *std::move(index);
-    directories_[kRootDirectory] = {{.path = "/", .results = &index_.front()}, true};
+    set_directory(kRootDirectory, {.path = "/", .results = &index_.front()})->is_first = true;
     co_return {};
   }
 
   /// Prefers a stage-out that has the path to one that only lies below it.
   std::optional<EarlierEntry> find_entry(const EntryName& name, FileType type) const {
-    const auto parent = directories_.find(name.directory);
-    if (parent == directories_.end()) return std::nullopt;
-    EarlierEntry entry{name, join_path(parent->second.entry.path, name.name), type};
+    const DirectoryRef parent = find_directory(name.directory);
+    if (!parent) return std::nullopt;
+    EarlierEntry entry{parent, name, join_path(parent->entry.path, name.name), type};
     for (const EarlierResults& results : index_) {
       if (!results.has_entry(entry.path, type)) continue;
       entry.results = &results;
@@ -208,10 +222,32 @@ class ResultRestorer final : public ForwardingFileSystem {
     add_directory(*name, directory);
   }
 
-  void add_directory(const EntryName& name, FileId directory) {
-    if (directories_.contains(directory)) return;
-    if (std::optional<EarlierEntry> entry = find_entry(name, FileType::kDirectory))
-      directories_[directory].entry = *std::move(entry);
+  DirectoryRef find_directory(FileId id) const {
+    const auto found = directories_.find(id);
+    return found == directories_.end() ? nullptr : found->second;
+  }
+
+  DirectoryRef set_directory(FileId id, EarlierEntry entry) {
+    return directories_[id] = std::make_shared<Directory>(id, std::move(entry));
+  }
+
+  /// Returns null if no earlier directory had `name`.
+  DirectoryRef add_directory(const EntryName& name, FileId id) {
+    std::optional<EarlierEntry> entry = find_entry(name, FileType::kDirectory);
+    if (!entry) {
+      directories_.erase(id);
+      return nullptr;
+    }
+    const DirectoryRef known = find_directory(id);
+    const bool is_current = known && known->entry.name == name && known->entry.path == entry->path;
+    return is_current ? known : set_directory(id, *std::move(entry));
+  }
+
+  void add_listed_directories(FileId parent, const std::vector<DirectoryEntry>& entries) {
+    if (!directories_.contains(parent)) return;
+    for (const DirectoryEntry& entry : entries) {
+      if (entry.type == FileType::kDirectory) add_directory({parent, entry.name}, entry.id);
+    }
   }
 
   Task<Result<Attributes>> start_lookup(LookupMethod method, EntryName name) {
@@ -231,9 +267,42 @@ class ResultRestorer final : public ForwardingFileSystem {
     }
     if (found && found->type == FileType::kDirectory) {
       add_cached_directory(name.directory);
-      add_directory(name, found->id);
+      const DirectoryRef directory = add_directory(name, found->id);
+      if (directory && directory->entry.is_stage_out_root() && !directory->is_claimed) {
+        if (co_await is_caller_creating(directory->entry) &&
+            (co_await find_note(get_target(), get_claim_note_name(found->id))).get_code() == ENOENT)
+          co_return Error{ENOENT};
+        co_await claim_directory(*directory);
+      }
     }
     co_return found;
+  }
+
+  /// A job must create the directory of its stage-out in every attempt. So the first `mkdir`
+  /// succeeds if only a listing has restored that, such as Python's of its working directory.
+  Task<Result<Attributes>> make_or_claim_directory(EntryName name, uint32_t mode) {
+    const Result<Attributes> created =
+        co_await get_target().make_directory(name.directory, name.name, mode);
+    const std::optional<EarlierEntry> entry = find_entry(name);
+    if (!entry) co_return created;
+    Result<Attributes> found = created;
+    if (created.get_code() == EEXIST && entry->is_stage_out_root())
+      found = co_await get_target().look_up(name.directory, name.name);
+    const DirectoryRef directory =
+        found && found->type == FileType::kDirectory ? add_directory(name, found->id) : nullptr;
+    if (!directory || !entry->is_stage_out_root() || !co_await claim_directory(*directory) ||
+        created)
+      co_return created;
+    CO_ASSIGN_OR_RETURN(const RestoreEntry::Reply first, co_await restore_entry(*entry));
+    co_return first.is_restored&& first.file == found->id ? found : created;
+  }
+
+  /// Returns whether this call has made the first claim.
+  Task<bool> claim_directory(Directory& directory) {
+    if (std::exchange(directory.is_claimed, true)) co_return false;
+    const Status status =
+        co_await create_note(get_target(), get_claim_note_name(directory.id), directory.id);
+    co_return status.is_ok();
   }
 
   /// The kernel looks a name up before it creates it, and would then fail with EEXIST.
@@ -251,97 +320,189 @@ class ResultRestorer final : public ForwardingFileSystem {
   }
 
   /// Returns the first file that has had the name in this attempt, or 0.
-  Task<Result<FileId>> restore_entry(const EarlierEntry& entry) {
-    CO_ASSIGN_OR_RETURN(const bool is_first, co_await is_first_directory(entry.name.directory));
-    if (!is_first) co_return FileId();
+  Task<Result<RestoreEntry::Reply>> restore_entry(const EarlierEntry& entry) {
+    CO_ASSIGN_OR_RETURN(const bool is_first, co_await is_first_directory(*entry.parent));
+    if (!is_first) co_return RestoreEntry::Reply();
     const std::string archive_path = entry.results->get_archive_path(entry.path);
     RestoreEntry request{hash_name(entry.path), entry.name, entry.type, archive_path,
-                         entry.results->source_filter};
+                         encode_source_filter({.mount = entry.results->mount})};
     if (entry.type == FileType::kDirectory) {
       if (!archive_path.empty()) request.source_path += "/.";  // It may be a symlink.
     } else if (const auto* withheld = entry.results->find_withheld_copy(entry.path)) {
       request.source_path = withheld->copy_path;
       request.has_dead_writer = true;
-    } else {
-      CO_ASSIGN_OR_RETURN(const bool was_listed, co_await was_listed_without(entry));
-      // In both cases the job may rely on the absence of the file.
-      if (was_listed || entry.results->has_duplicate(entry.path))
-        request.origin = FileOrigin::kRestoredAfterListing;
+    } else if (entry.results->has_duplicate(entry.path)) {
+      request.origin = FileOrigin::kRestoredDuplicate;
     }
-    CO_ASSIGN_OR_RETURN(const FileId file, co_await environment_.imports.restore_entry(
-                                               std::move(request), environment_.io_timeout));
-    if (entry.type == FileType::kRegular && is_imported_id(file))
-      CO_RETURN_IF_ERROR(co_await add_note(get_target(), get_import_note_name(archive_path), file));
-    co_return file;
+    CO_ASSIGN_OR_RETURN(
+        const RestoreEntry::Reply reply,
+        co_await environment_.imports.restore_entry(request, environment_.io_timeout));
+    if (entry.type == FileType::kRegular && reply.is_restored && !request.has_dead_writer)
+      CO_RETURN_IF_ERROR(co_await record_restoration(get_target(), archive_path, reply.file));
+    co_return reply;
   }
 
   /// The earlier results of a directory that the job has removed or renamed do not return.
-  Task<Result<bool>> is_first_directory(FileId id) {
-    Directory& directory = directories_.at(id);
+  Task<Result<bool>> is_first_directory(Directory& directory) {
     if (!directory.is_first) {
-      CO_ASSIGN_OR_RETURN(const FileId first, co_await restore_entry(directory.entry));
-      directory.is_first = first == id;
+      const Result<RestoreEntry::Reply> first = co_await restore_entry(directory.entry);
+      if (!is_directory_removed(first.get_code())) CO_RETURN_IF_ERROR(first);
+      directory.is_first = first && first->file == directory.id;
     }
     co_return *directory.is_first;
   }
 
-  /// Returns whether the job has listed an ancestor of `entry` within its stage-out.
-  Task<Result<bool>> was_listed_without(const EarlierEntry& entry) {
-    for (FileId id = entry.name.directory;; id = directories_.at(id).entry.name.directory) {
-      const Result<Attributes> note =
-          co_await get_target().look_up(kHiddenDirectory, get_listing_note_name(id));
-      if (note) co_return true;
+  static bool is_directory_removed(int code) { return code == ENOENT || code == ESTALE; }
+
+  Task<Status> call_archive(const std::function<Status(const EarlierResults&)>& function) {
+    co_return co_await environment_.throttle.run_function(
+        {ArchivePriority::kDemand}, [&]() -> Status {
+          for (const EarlierResults& results : index_) RETURN_IF_ERROR(function(results));
+          return {};
+        });
+  }
+
+  /// Calls `visit` for the earlier entries of `directory`, at most `concurrency` at a time.
+  Task<Status> visit_children(const Directory& directory, size_t concurrency,
+                              std::function<Task<Status>(const EarlierEntry&)> visit) {
+    const std::string& path = directory.entry.path;
+    std::vector<std::string> names;
+    const Status status = co_await call_archive([&](const EarlierResults& results) -> Status {
+      RETURN_IF_ERROR(results.list_names(environment_.archive, path, names));
+      // A missing mount looks like an empty directory.
+      const bool has_listed = results.mount && !results.get_archive_path(path).empty();
+      return has_listed ? environment_.check_mount(*results.mount) : Status();
+    });
+    if (!status)
+      co_return make_error(EIO, "cannot list the earlier results of {:?}: {}", path,
+                           status.get_error().to_string());
+    co_return co_await run_concurrently(
+        names.size(), concurrency, [&](size_t index) -> Task<Status> {
+          const std::optional<EarlierEntry> entry = find_entry({directory.id, names[index]});
+          if (!entry) co_return {};
+          co_return co_await visit(*entry);
+        });
+  }
+
+  /// Gives the directory `id` all names that a lookup would restore.
+  Task<Status> restore_children(FileId id) {
+    if (may_lack_index()) std::ignore = co_await load_index();
+    add_cached_directory(id);
+    const DirectoryRef directory = find_directory(id);
+    if (!directory || directory->is_listed) co_return {};
+    const Credit lock = co_await directory->listing_mutex.acquire(1);
+    if (directory->is_listed) co_return {};
+    const Result<FileId> note = co_await find_note(get_target(), get_listing_note_name(id));
+    if (!note) {
       CO_RETURN_IF_ERROR(ignore_error(note.get_error(), ENOENT));
-      if (directories_.at(id).entry.path == entry.results->store_path) co_return false;
+      CO_ASSIGN_OR_RETURN(const bool is_first, co_await is_first_directory(*directory));
+      if (!is_first) co_return {};
+      const auto restore = [&](const EarlierEntry& entry) -> Task<Status> {
+        const Result<RestoreEntry::Reply> reply = co_await restore_entry(entry);
+        co_return reply || is_directory_removed(reply.get_code()) ? Status() : reply.get_error();
+      };
+      CO_RETURN_IF_ERROR(co_await visit_children(*directory, kRestorationConcurrency, restore));
+      // Without the note, other nodes only repeat the requests.
+      std::ignore = co_await create_note(get_target(), get_listing_note_name(id), id);
     }
+    directory->is_listed = true;
+    co_return {};
   }
 
-  Task<Status> note_listing(FileId id) {
-    if (!directories_.contains(id) || directories_.at(id).is_listed) co_return {};
-    // A store that takes no symlink restores no result either.
-    const Status status = co_await add_note(get_target(), get_listing_note_name(id), id);
-    directories_.at(id).is_listed = status.is_ok();
-    co_return ignore_error(ignore_error(status, EROFS), ENOSPC);
+  /// Returns the directory that has the name of `entry` now, or null.
+  Task<Result<DirectoryRef>> look_up_directory(const EarlierEntry& entry) {
+    if (entry.type != FileType::kDirectory) co_return DirectoryRef();
+    const Result<Attributes> found =
+        co_await get_target().look_up_for_opening(entry.name.directory, entry.name.name);
+    if (!is_directory_removed(found.get_code())) CO_RETURN_IF_ERROR(found);
+    if (!found || found->type != FileType::kDirectory) co_return DirectoryRef();
+    co_return add_directory(entry.name, found->id);
   }
 
-  Task<Result<std::vector<DirectoryEntry>>> note_and_list(DirectoryCursor& cursor) {
-    CO_RETURN_IF_ERROR(co_await note_listing(cursor.directory));
+  /// Restores the entries of the directory that has the name of `entry`, if any.
+  Task<Status> restore_descendants(const EarlierEntry& entry, bool is_recursive) {
+    CO_ASSIGN_OR_RETURN(const DirectoryRef directory, co_await look_up_directory(entry));
+    if (!directory) co_return {};
+    CO_RETURN_IF_ERROR(co_await restore_children(directory->id));
+    if (!is_recursive) co_return {};
+    co_return co_await visit_children(*directory, 1, [this](const EarlierEntry& child) {
+      return restore_descendants(child, true);
+    });
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> restore_and_list(DirectoryCursor& cursor) {
+    CO_RETURN_IF_ERROR(co_await restore_children(cursor.directory));
     CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
                         co_await get_target().read_directory(cursor));
-    for (const DirectoryEntry& entry : entries) {
-      if (entry.type == FileType::kDirectory)
-        add_directory({cursor.directory, entry.name}, entry.id);
-    }
+    add_listed_directories(cursor.directory, entries);
     co_return entries;
   }
 
   Task<Status> start_removal(const EntryName& name, Task<Status> removal) {
     std::optional<EarlierEntry> entry = find_entry(name);
-    return entry ? remove_and_record(*std::move(entry), std::move(removal)) : std::move(removal);
+    if (!entry) return removal;
+    return remove_and_record(*std::move(entry), false, std::move(removal));
+  }
+
+  Task<Status> start_rename(const EntryName& source_name, const EntryName& target_name,
+                            Task<Status> rename) {
+    if (std::optional<EarlierEntry> source = find_entry(source_name))
+      rename = remove_and_record(*std::move(source), true, std::move(rename));
+    if (std::optional<EarlierEntry> target = find_entry(target_name))
+      rename = rename_to_earlier_name(*std::move(target), std::move(rename));
+    return rename;
   }
 
   /// Keeps `entry` from returning after `removal`, in this attempt and in later ones.
-  Task<Status> remove_and_record(EarlierEntry entry, Task<Status> removal) {
+  Task<Status> remove_and_record(EarlierEntry entry, bool is_rename, Task<Status> removal) {
     CO_RETURN_IF_ERROR(co_await restore_entry(entry));
+    CO_RETURN_IF_ERROR(co_await restore_descendants(entry, is_rename));
     CO_RETURN_IF_ERROR(co_await std::move(removal));
-    const Status status =
-        co_await environment_.throttle.run_function({ArchivePriority::kDemand}, [&]() -> Status {
-          for (const EarlierResults& results : index_) {
-            if (results.has_entry(entry.path, entry.type))
-              RETURN_IF_ERROR(results.record_removal(environment_.archive, entry.path, entry.type));
-          }
-          return {};
-        });
+    const Status status = co_await call_archive([&](const EarlierResults& results) -> Status {
+      if (!results.has_entry(entry.path, entry.type)) return {};
+      return results.record_removal(environment_.archive, entry.path, entry.type);
+    });
     if (status) co_return {};
     co_return make_error(EIO, "cannot record the removal of the earlier result {:?}: {}",
                          entry.path, status.get_error().to_string());
+  }
+
+  Task<Status> rename_to_earlier_name(EarlierEntry target, Task<Status> rename) {
+    CO_RETURN_IF_ERROR(co_await restore_descendants(target, false));
+    CO_RETURN_IF_ERROR(co_await std::move(rename));
+    co_return co_await erase_removals(target);
+  }
+
+  /// Lets later attempts restore the results at and below `entry` that have their names again.
+  Task<Status> erase_removals(const EarlierEntry& entry) {
+    CO_ASSIGN_OR_RETURN(const DirectoryRef directory, co_await look_up_directory(entry));
+    if (directory) {
+      co_return co_await visit_children(
+          *directory, kRestorationConcurrency,
+          [this](const EarlierEntry& child) { return erase_removals(child); });
+    }
+    const Result<Attributes> found =
+        co_await get_target().look_up_for_opening(entry.name.directory, entry.name.name);
+    if (!is_directory_removed(found.get_code())) CO_RETURN_IF_ERROR(found);
+    if (!found || !is_imported_id(found->id)) co_return {};
+    const Result<FileId> restored =
+        co_await find_restored_file(get_target(), entry.results->get_archive_path(entry.path));
+    if (!restored) co_return ignore_error(restored.get_error(), ENOENT);
+    if (*restored != found->id) co_return {};
+    const Status status = co_await call_archive([&](const EarlierResults& results) -> Status {
+      if (!results.has_entry(entry.path, entry.type)) return {};
+      return results.erase_removal(environment_.archive, entry.path);
+    });
+    if (status) co_return {};
+    co_return make_error(EIO, "cannot record the return of the earlier result {:?}: {}", entry.path,
+                         status.get_error().to_string());
   }
 
   const StagingEnvironment& environment_;
   MemoryCharge charge_{environment_};
   ResultIndex index_;  ///< It does not change once it has entries.
   LeaseId loaded_lease_ = kFirstLease;
-  absl::node_hash_map<FileId, Directory> directories_;
+  absl::flat_hash_map<FileId, DirectoryRef> directories_;
 };
 
 Task<Status> load_index_on_members(const StagingEnvironment& environment) {
@@ -388,20 +549,6 @@ Task<Status> distribute_result_index(DrainContext& context) {
     co_await context.sleep_within_phase(kRetryDelay);
   }
   co_return {};
-}
-
-Task<Status> wait_for_restored_data(const StagingEnvironment& environment,
-                                    std::string archive_path) {
-  FileSystem& file_system = environment.file_system;
-  const Result<Attributes> note =
-      co_await file_system.look_up(kHiddenDirectory, get_import_note_name(archive_path));
-  if (!note) co_return ignore_error(note.get_error(), ENOENT);
-  CO_ASSIGN_OR_RETURN(const std::string target, co_await file_system.read_symlink(note->id));
-  const Result<Attributes> file = co_await file_system.get_attributes({std::stoull(target)});
-  if (!file) co_return ignore_error(file.get_error(), ESTALE);
-  if (!file->is_linked) co_return {};
-  co_return co_await environment.imports.wait_for_data(file->id, file->size,
-                                                       environment.io_timeout);
 }
 
 }  // namespace mayfly::staging

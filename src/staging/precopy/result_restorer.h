@@ -1,8 +1,9 @@
 #pragma once
 
-// A resumed job that asks for the name of an earlier result (see earlier_results.h) gets that file,
-// as on a persistent file system: the first lookup imports it. A call that creates the name anew
-// imports nothing, and neither does a listing. journal/restored-results.md has the reasons.
+// A resumed job finds its earlier results (see earlier_results.h) as on a persistent file system.
+// The first lookup of a name restores it. So does any call that depends on all entries of its
+// directory: a listing, a removal or a rename. The store then answers those calls, so they agree.
+// A call that creates the name anew restores nothing. journal/restored-results.md has the reasons.
 
 #include "staging/job/drain_context.h"
 
@@ -13,10 +14,5 @@ std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& env
 
 /// The drain leader's part: stores the index, and returns once all members have loaded it.
 Task<Status> distribute_result_index(DrainContext& context);
-
-/// Waits until no file of the store has yet to import data from the result `archive_path`, which
-/// the caller may then replace.
-Task<Status> wait_for_restored_data(const StagingEnvironment& environment,
-                                    std::string archive_path);
 
 }  // namespace mayfly::staging

@@ -15,6 +15,7 @@ enum class CopyMethod : uint8_t {
   kCopied,
   kPrecopied,  ///< It published a copy that a background pass had made.
   kSkipped,
+  kCarried,  ///< It is an unchanged earlier result, whose line an earlier attempt has supplied.
 };
 
 /// A call to the archive failed in a way that waiting may fix, such as ENOSPC or a missing mount.
@@ -54,7 +55,7 @@ struct FileRecord {
   /// it.
   std::string filter_digest;
 
-  bool is_valid() const { return type <= EntryType::kOther && method <= CopyMethod::kSkipped; }
+  bool is_valid() const { return type <= EntryType::kOther && method <= CopyMethod::kCarried; }
   friend bool operator==(const FileRecord&, const FileRecord&) = default;
 };
 

@@ -7,7 +7,7 @@
 #include "staging/checkpoint/input_comparison.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/replaced_results.h"
-#include "staging/precopy/result_restorer.h"
+#include "staging/precopy/restored_files.h"
 #include "staging/stage_out/stage_out_directory.h"
 #include "staging/transfer/archive_checksum.h"
 
@@ -104,6 +104,10 @@ class StageOutCopier final : public Copier {
                                         const Attributes& source) {
     const std::string directory = attempt_.get_archive_path(batch.directory_path);
     const std::string path = join_path(directory, entry.name);
+    CO_ASSIGN_OR_RETURN(
+        const bool is_unchanged,
+        co_await is_unchanged_result(context_.environment, job_.transfer, path, source));
+    if (is_unchanged) co_return FileRecord{.method = CopyMethod::kCarried};
     const auto published = context_.published_copies.find_copy(source, path, job_.transfer);
     if (published && co_await is_intact(context_, attempt_, path, *published)) {
       co_return published->make_record(CopyMethod::kSkipped);
@@ -151,8 +155,7 @@ class StageOutCopier final : public Copier {
     }
     CO_ASSIGN_OR_RETURN(const bool must_keep, co_await must_keep_result(context_, attempt_, path,
                                                                         source, copy->checksum));
-    if (!job_.transfer.replaced_directory.empty())
-      CO_RETURN_IF_ERROR(co_await wait_for_restored_data(context_.environment, path));
+    CO_RETURN_IF_ERROR(co_await wait_for_restored_data(context_.environment, job_.transfer, path));
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());
     const Transfer& transfer = job_.transfer;

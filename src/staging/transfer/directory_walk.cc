@@ -240,6 +240,10 @@ class DirectoryWalk {
   Task<Status> publish_records(std::vector<FileRecord> records) {
     std::vector<ReportEvent> events;
     for (FileRecord& record : records) {
+      if (record.method == CopyMethod::kCarried) {
+        --totals_.found_file_count;
+        continue;
+      }
       totals_.add_record(record, attempt_.get_job());
       has_other_failure_ |= record.error && !record.lacks_space;
       if (record.type == EntryType::kDirectory) {

@@ -71,6 +71,9 @@ struct Transfer {
   std::string replaced_directory;
   std::vector<StagedInput> inputs;
   std::vector<std::string> withheld_directories;  ///< See staging/report/withheld_results.h.
+  /// In a resumed job, the spelling of `archive_directory` in the sources of restored results. A
+  /// transfer that saves failed files elsewhere keeps it. See staging/precopy/restored_files.h.
+  std::string result_directory;
   /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
   /// fails the files that have them.
   std::vector<std::string> reserved_paths;

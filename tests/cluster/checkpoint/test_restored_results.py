@@ -6,12 +6,14 @@ import signal
 import sqlite3
 import sys
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from support.manual_daemons import wait_until_ready
 from support.precopies import kill_job
+from support.s3 import create_client, list_keys, read_object
 from support.staging import read_report
 from support.system import BIN_DIRECTORY
 
@@ -25,8 +27,9 @@ until grep -qsx $TEXT "$ARCHIVE/state/DONE"; do sleep 0.05; done"""
 def run_attempt(store, tmp_path):
     """Returns a function that runs `script` in the results directory with the variable TEXT,
     commits, and returns the job's standard error. `ending` is "kill" or the expected exit code."""
-    def run_job(script, text, ending=0, options=()):
+    def run_job(script, text, ending=0, options=(), prologue=""):
         script = f"""set -e; TEXT={text} ARCHIVE={tmp_path}
+        {prologue}
         mkdir "$MAYFLY_ROOT/results"; cd "$MAYFLY_ROOT/results"
         {script}
         {COMMIT_SCRIPT}"""
@@ -94,14 +97,64 @@ def test_removed_result_does_not_return(run_attempt, tmp_path, removal):
     assert read_words(tmp_path, "a/rows") == ["header", "2"]
 
 
-def test_continuation_after_a_listing_is_partial(run_attempt, tmp_path):
-    script = "rm -f *.csv; echo $TEXT >> rows.csv"
+def test_glob_removes_earlier_results_and_keeps_the_others(run_attempt, tmp_path):
+    script = "rm -f *.csv; echo $TEXT >> rows.csv; echo $TEXT >> log"
     run_attempt(f"{script}; echo read > read; echo $TEXT > copied", "1")
-    assert "--allow-unclosed" in run_attempt(f"{script}; cat read; cp read copied", "2", 123)
-    assert [path for path, line in read_report(tmp_path / "report").items()
-            if line.get("partial")] == ["rows.csv"]
-    assert read_words(tmp_path, "rows.csv") == ["1"]
+    assert "warning" not in run_attempt(f"{script}; cat read; cp read copied", "2")
+    assert read_words(tmp_path, "rows.csv") == ["2"]
+    assert read_words(tmp_path, "log") == ["1", "2"]
     assert read_words(tmp_path, "copied") == ["read"]
+
+
+@pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "fuse"])
+def test_listing_copies_no_data(run_attempt, tmp_path, options):
+    """At the bandwidth of the second attempt, one copy of the results would take 120 s."""
+    run_attempt("mkdir -p a/b; head -c 4M /dev/urandom | tee a/b/x a/y > z", "1", 0, options)
+    paths = ["a/b/x", "a/y", "z"]
+    inodes = [(tmp_path / "results" / path).stat().st_ino for path in paths]
+    run_attempt(f"find . -type f -size 4096k -printf '%P\\n' > {tmp_path}/listing", "2", 0,
+                [*options, "--archive-bandwidth", "100K"])
+    assert sorted((tmp_path / "listing").read_text().split()) == paths
+    assert [(tmp_path / "results" / path).stat().st_ino for path in paths] == inodes
+    assert sorted(read_report(tmp_path / "report")) == paths
+
+
+def test_directory_is_renamed_and_removed_with_its_earlier_results(run_attempt, tmp_path):
+    run_attempt("mkdir -p a/b c d; echo 1 | tee a/b/x c/x > d/x", "1")
+    run_attempt("""mv a moved; if rmdir c; then false; fi
+                mkdir d new; if mv -T new d; then false; fi""", "2")
+    assert read_words(tmp_path, "moved/b/x") == ["1"]
+    run_attempt("[ ! -e a -a -f moved/b/x -a -f c/x -a -f d/x ]", "3")
+
+
+def test_result_that_has_its_name_again_is_restored(run_attempt, tmp_path):
+    run_attempt("mkdir a; echo 1 > a/kept; echo 2 > a/removed; echo 3 > file", "1")
+    run_attempt("mv file old; mv old file; mv a b; rm b/removed; mv b a", "2")
+    run_attempt("[ -f file -a -f a/kept -a ! -e a/removed ]", "3")
+
+
+def test_result_that_returns_to_its_name_replaces_a_staged_out_file(run_attempt, tmp_path):
+    run_attempt("echo 1 > file", "1")
+    run_attempt(f"""mv file ../old; echo 2 > file
+                {BIN_DIRECTORY}/mayfly stage-out /results {tmp_path}/results
+                mv ../old file""", "2")
+    assert read_words(tmp_path, "file") == ["1"]
+
+
+def test_rotation_and_editing_of_results_need_no_warning(run_attempt, tmp_path):
+    run_attempt("echo first line > log; echo old > table", "1")
+    assert "warning" not in run_attempt("mv log log.1; echo 2 >> log; sed -i s/old/new/ table", "2")
+    assert read_words(tmp_path, "log.1") == ["first", "line"]
+    assert read_words(tmp_path, "log") == ["2"]
+    assert read_words(tmp_path, "table") == ["new"]
+    assert not (tmp_path / "results/.mayfly-partial").exists()
+
+
+@pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "fuse"])
+def test_listed_stage_out_directory_is_created_once(run_attempt, tmp_path, options):
+    run_attempt("echo 1 > file", "1")
+    prologue = 'cd "$MAYFLY_ROOT"; [ "$(echo r*)" = results ]'
+    run_attempt("[ -f file ]; if mkdir ../results; then false; fi", "2", 0, options, prologue)
 
 
 def test_continuation_of_a_version_with_two_names_is_partial(run_attempt, tmp_path):
@@ -145,21 +198,18 @@ def test_result_that_was_open_at_the_commit_is_continued_as_partial(run_attempt,
     assert saved_path.read_text().split() == ["header", "1", "open", "2"]
 
 
-def test_name_that_is_chosen_from_a_listing_replaces_no_result(run_attempt, tmp_path, request):
+def test_name_that_is_chosen_from_a_listing_replaces_no_result(run_attempt, tmp_path):
     script = "count=$(ls | wc -l); echo $TEXT > part-$count"
     run_attempt(script, "1")
     run_attempt(script, "2")
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="a listing omits the earlier results"))
     assert read_words(tmp_path, "part-0") == ["1"]
+    assert read_words(tmp_path, "part-1") == ["2"]
 
 
-def test_result_that_a_glob_should_have_removed_is_not_found(run_attempt, tmp_path, request):
+def test_result_that_a_glob_should_have_removed_is_not_found(run_attempt, tmp_path):
     script = "rm -f *.out; [ -f a.out ] || echo $TEXT > a.out"
     run_attempt(script, "1")
     run_attempt(script, "2")
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="a listing omits a result that a lookup restores"))
     assert read_words(tmp_path, "a.out") == ["2"]
 
 
@@ -176,6 +226,28 @@ def test_restarted_node_restores_results(store, run_attempt, tmp_path):
         "daemon", *store.get_options(3), "--rank=2", "--rendezvous", store.get_node(0)["address"],
         "--secret-file", store.state_directory / "store.key"))
     store.wait_until_protected(3)
+    assert "results" in os.listdir(store.get_node(2)["mount"])
     assert Path(store.get_node(2)["mount"], "results/a/rows").read_text() == "header\n1\n"
+    (tmp_path / "finished").touch()
+    assert job.wait(timeout=120) == 0
+
+
+def test_each_node_lists_results_through_s3_and_the_mount(store, run_attempt, tmp_path):
+    run_attempt("mkdir a b; for name in {100..199}; do echo $name | tee a/$name > b/$name; done",
+                "1")
+    job = store.spawn_cli(
+        "run", *store.get_options(3), "--stage-out", "/results", tmp_path / "results",
+        "--checkpoint", "/state", tmp_path / "state", "--", "sh", "-c",
+        f"echo ready; until [ -e {tmp_path}/finished ]; do sleep 0.05; done")
+    assert job.stdout.readline() == "ready\n"
+    names = [str(index) for index in range(100, 200)]
+    directories = [Path(store.get_node(rank)["mount"], "results/a") for rank in range(3)]
+    (directories[0] / names.pop()).unlink()
+    with ThreadPoolExecutor() as pool:
+        assert [sorted(listing) for listing in pool.map(os.listdir, directories)] == [names] * 3
+    client = create_client(store, 1)
+    keys, _ = list_keys(client, "results", Prefix="b/")
+    assert keys == [f"b/{index}" for index in range(100, 200)]
+    assert read_object(client, "results", "b/150") == b"150\n"
     (tmp_path / "finished").touch()
     assert job.wait(timeout=120) == 0

@@ -102,7 +102,7 @@ int look_up_after_repeated_restoration() {
     ImportControl& control = test.cluster.get_node(kObserver).get_stack().get_import_control();
     return test.client.start_task(control.restore_entry(request, 60s)).get();
   };
-  const FileId file = restore_entry();
+  const FileId file = restore_entry().file;
   const FileHandle handle = test.client.open_file(file).get();
   EXPECT_EQ(test.client.read_file(handle, 1, 8).get(), test.source.contents.substr(1, 8));
   test.client.close_file(handle).get();
