@@ -17,6 +17,7 @@ endif()
 option(MAYFLY_BUILD_TESTS "Build the test programs; all of them with MAYFLY_TEST_HOOKS" ON)
 option(MAYFLY_TEST_HOOKS "Compile in the planted bugs and test switches, which unit tests need" OFF)
 option(MAYFLY_LINK_STATICALLY "Link most libraries into the installed programs" ON)
+set(MAYFLY_GLIBC_SYSROOT "" CACHE PATH "A glibc 2.28 to link the installed files against, or empty")
 set(MAYFLY_SANITIZE "" CACHE STRING "Value for -fsanitize=, or empty for none")
 
 include(cmake/compiler_options.cmake)

@@ -19,7 +19,21 @@ set_target_properties(mayfly PROPERTIES INSTALL_RPATH $ORIGIN/../lib/mayfly
                                         BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH_USE_LINK_PATH ON)
 install(TARGETS ${programs} mayfly_preload RUNTIME DESTINATION bin LIBRARY DESTINATION lib)
 
-foreach(soname libfuse3.so.3 libisal.so.2)
+if(MAYFLY_GLIBC_SYSROOT)
+  set(bundled_sonames libisal.so.2)
+  foreach(program IN LISTS programs)
+    target_link_libraries(${program} PRIVATE mayfly_missing_symbols mayfly_old_glibc)
+  endforeach()
+  # The preload library needs no more than glibc 2.28 in any build.
+  target_link_libraries(mayfly_c_api PRIVATE mayfly_old_glibc)
+  target_link_options(mayfly_c_api PRIVATE LINKER:--no-undefined)
+  add_dependencies(installed_files mayfly_bundled_fuse)
+  install(TARGETS mayfly_bundled_fuse LIBRARY DESTINATION lib/mayfly COMPONENT bundled
+          NAMELINK_SKIP)
+elseif(MAYFLY_LINK_STATICALLY)
+  set(bundled_sonames libfuse3.so.3 libisal.so.2)
+endif()
+foreach(soname IN LISTS bundled_sonames)
   find_library(MAYFLY_${soname} ${soname} HINTS ${fuse3_LIBRARY_DIRS} ${isal_LIBRARY_DIRS} REQUIRED)
   file(REAL_PATH ${MAYFLY_${soname}} library)
   install(FILES ${library} DESTINATION lib/mayfly RENAME ${soname} COMPONENT bundled)

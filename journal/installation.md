@@ -38,6 +38,23 @@ The effect on bring-up from a real central file system is not measured.
 - A unit test of untracked memory failed. The compiler had always removed its unused allocation, and
   it had passed through the size of the test program alone. I first blamed the storage code.
 
+## glibc 2.28
+
+The programs needed glibc 2.34, so they did not start on Enterprise Linux 8.
+
+| Option | Result |
+|---|---|
+| Compile everything in a glibc 2.28 sysroot, with conda-forge's libraries | Reasoned only: a second full build in CI, or packages that CI never tests. Their libraries would differ from the tests' too: conda-forge has libfuse only from 3.17 |
+| Stub libraries, as for the preload library | Reasoned only: a list of `pthread` and `dl` functions to maintain, and the start files still need 2.34 |
+| **Link the usual object files against the sysroot** | ccache has every object. The whole of `package.sh` takes 18 to 29 s, and the linker names any function that 2.28 lacks |
+
+Only three symbols were missing besides `arc4random`: `__libc_single_threaded`, `gettid` and `pthread_cond_clockwait`. `stat` and its relatives come from the
+sysroot's `libc_nonshared.a` and call `__xstat`, which the preload library already replaced. Debian's shared libfuse needs 2.34, but its static archive is position-independent, so it is linked
+into a shared library again, which users can still replace. glibc does not promise that newer headers work with an older library: a constant such as `_SC_SIGSTKSZ` would link, and fail at run time.
+The sources use none, and the main job runs under the real 2.28 loader in `test_packages.py`. Neither the kernel nor the `fusermount3` of Enterprise Linux was tried, and the RPM was installed with Debian's `rpm --nodeps`.
+
+Apptainer passes `LD_PRELOAD` on, so two bind mounts suffice. I first took a missing shared-memory session for the container's fault; the probe had only written 4 bytes, which opens none.
+
 ## The man page and completion
 
 A generator visits the CLI11 definitions at build time. `help2man` was only considered: it reads one

@@ -22,10 +22,14 @@ get_job_count() {
   echo $((job_count > 1 ? job_count : 1))
 }
 
+# Usage: build_configured_preset PRESET [BUILD_OPTION]...
+build_configured_preset() {
+  # The two variables let checkouts in different directories share ccache's entries.
+  CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 \
+    cmake --build --preset "$@" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count 1 2)}"
+}
+
 # Usage: build_preset PRESET [BUILD_OPTION]...
 build_preset() {
-  # The two variables let checkouts in different directories share ccache's entries.
-  cmake --preset "$1" --log-level=WARNING &&
-    CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 \
-      cmake --build --preset "$@" --parallel "$(get_job_count 1 2)"
+  cmake --preset "$1" --log-level=WARNING && build_configured_preset "$@"
 }

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Installs from conda-forge, into build/conda/NAME, what the tests need and Debian 12 lacks.
+# Installs from conda-forge, into build/conda/NAME, what tests and packages need and Debian 12 lacks.
 # Does nothing for an environment that exists.
 # Usage: scripts/create-conda-environments.sh [NAME]...    (default: all)
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 declare -A packages=(
+  [apptainer]="apptainer"
   [current-python]="python h5netcdf h5py netcdf4 xarray zarr>=3"
   [gcc13]="gxx_impl_linux-64=13"
   [glibc-2.28]="sysroot_linux-64=2.28"
@@ -22,7 +23,7 @@ for name in "$@"; do
   prefix=$PWD/build/conda/$name
   [[ ! -e $prefix/complete ]] || continue
   if ! command -v micromamba >/dev/null; then
-    echo "micromamba is not on PATH, so nothing is tested with: ${packages[$name]}" >&2
+    echo "micromamba is not on PATH, so this is not installed: ${packages[$name]}" >&2
     continue
   fi
   echo "Installing ${packages[$name]} into $prefix"

@@ -28,6 +28,7 @@ build_packages=(
   ninja-build
   nlohmann-json3-dev
   pkg-config
+  rpm
 )
 
 # With unpack-scikit-image.sh, these are what examples/tomography needs.
@@ -62,6 +63,7 @@ test_packages=(
   mypy
   nftables
   openmpi-bin
+  patchelf
   python3-boto3
   python3-h5py
   python3-h5py-mpi

@@ -39,7 +39,7 @@ def run_ip(host, *commands):
 
 @pytest.fixture
 def hosts(tmp_path):
-    """Host 0 has the switches. An interface is a bridge, which has the speed of its fastest port."""
+    """Host 0 has the switches. An interface is a bridge, with the speed of its fastest port."""
     with contextlib.ExitStack() as stack:
         prefix = ("unshare", "--net", "--uts")
         clients = [stack.enter_context(Client(tmp_path, prefix)) for _ in range(HOST_COUNT)]

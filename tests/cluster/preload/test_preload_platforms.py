@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.client import Client, read_file, write_file
+from support.conda import get_conda_environment, get_gcc, get_sysroot
 from support.preload import PRELOAD_LIBRARY, count_sessions, run_test_program
 from support.system import PRELOAD_PREFIX, REPOSITORY_DIRECTORY
 
@@ -32,21 +33,6 @@ int main(int, char** arguments) {
   buffer[4] = 0;
 }
 """
-
-
-def get_conda_environment(name):
-    directory = REPOSITORY_DIRECTORY / "build/conda" / name
-    if not (directory / "complete").exists():
-        pytest.skip(f"needs `scripts/create-conda-environments.sh {name}`")
-    return directory
-
-
-def get_gcc():
-    return get_conda_environment("gcc13") / "bin/x86_64-conda-linux-gnu-g++"
-
-
-def get_sysroot(version):
-    return get_conda_environment(f"glibc-{version}") / "x86_64-conda-linux-gnu/sysroot"
 
 
 def build_preload_test(sysroot, output_directory):
