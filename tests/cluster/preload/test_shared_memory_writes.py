@@ -204,6 +204,37 @@ def test_kernel_has_the_size_after_a_concurrent_truncate(client):
     client.call(race_truncates_and_writes)
 
 
+def race_truncating_opens_and_writes():
+    descriptor = open_writer(os.O_RDWR)
+    for _ in range(150):
+        openers = []
+
+        def write_until_opened():
+            while not openers:
+                os.pwrite(descriptor, b"x", 5000)
+
+        def open_truncating():
+            time.sleep(0.001)
+            openers.append(os.open("file", os.O_WRONLY | os.O_TRUNC))
+
+        run_in_parallel(lambda step: step(), [write_until_opened] * 3 + [open_truncating])
+        os.pwrite(descriptor, b"y", 5000)
+        assert get_kernel_size(descriptor) == 5001
+        os.close(openers[0])
+
+
+def get_kernel_size(descriptor):
+    at_empty_path, at_statx_dont_sync, statx_size, size_offset = 0x1000, 0x4000, 0x200, 40
+    status = ctypes.create_string_buffer(256)
+    assert ctypes.CDLL("libc.so.6").statx(descriptor, b"", at_empty_path | at_statx_dont_sync,
+                                          statx_size, status) == 0
+    return ctypes.c_uint64.from_buffer(status, size_offset).value
+
+
+def test_kernel_has_the_size_after_a_concurrent_truncating_open(client):
+    client.call(race_truncating_opens_and_writes)
+
+
 def write_with_invalid_arguments():
     descriptor = open_writer()
     with mmap.mmap(-1, mmap.PAGESIZE) as buffer, expect_errno(errno.EFAULT):

@@ -7,8 +7,9 @@
 #include <utility>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
-#include "base/ids.h"
+#include "fs/api/file_system.h"
 
 namespace mayfly {
 
@@ -37,6 +38,14 @@ struct KernelSize {
   uint64_t serial = 0;
   size_t pending_change_count = 0;
   std::optional<OpenAppend> append;
+  /// The kernel sets its size to 0 at an unknown time after the reply to an open with O_TRUNC. Only
+  /// a later use of that handle proves that it has. Until then `minimum` stays 0.
+  absl::flat_hash_set<FileHandle> emptying_handles;
+  uint64_t emptying_count = 0;  ///< Of all such opens.
+
+  void raise_minimum(uint64_t size) {
+    if (emptying_handles.empty()) minimum = std::max(minimum, size);
+  }
 
   bool is_unchanged_since(uint64_t earlier_serial) const {
     return serial == earlier_serial && pending_change_count == 0;

@@ -21,7 +21,9 @@ Task<Result<ClientWriteResult>> SharedMemoryWrites::write_bytes(ClientWrite writ
   File& active = active_files_[file.id];
   ++active.user_count;
   const absl::Cleanup releaser = [&] { release_file(file.id); };
-  const uint64_t truncate_serial = active.truncate_serial;
+  if (!active.size) active.size = notifier_.get_sizes().get_size(file.id);
+  active.size->emptying_handles.erase(file.handle);
+  const uint64_t truncate_serial = active.get_truncate_serial();
   CO_RETURN_IF_ERROR(co_await store_bytes(file, write));
   // No barrier waits for this, since its caller may hold a lock that this needs.
   CO_RETURN_IF_ERROR(co_await update_kernel(
@@ -61,28 +63,36 @@ Task<Status> SharedMemoryWrites::store_bytes(KernelFile file, const ClientWrite&
 /// Mappings, `sendfile` and appends use the kernel's size without a request.
 Task<Status> SharedMemoryWrites::update_kernel(FileRange range, uint64_t truncate_serial) {
   File& active = active_files_.at(range.file);
-  if (active.truncate_count > 0 || active.truncate_serial != truncate_serial) {
-    // The kernel takes the size in the truncate's reply, whichever of the two was stored first.
-    while (active.truncate_count > 0) co_await changed_.wait();
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await file_system_.get_attributes(range.file));
-    range.end = std::min(range.end, attributes.size);
-    if (range.begin >= range.end) co_return {};
-    co_return co_await page_cache_.apply_external_write(range);
-  }
+  KernelSize& size = *active.size;
+  const auto is_truncated = [&] {
+    return active.truncate_count > 0 || active.get_truncate_serial() != truncate_serial;
+  };
+  if (is_truncated()) co_return co_await update_kernel_after_truncate(range);
   if (page_cache_.has_pages(range.file)) co_return co_await page_cache_.apply_external_write(range);
-  const std::shared_ptr<KernelSize> size = notifier_.get_sizes().get_size(range.file);
-  if (range.end <= size->minimum) co_return {};
+  if (range.end <= size.minimum) co_return {};
   // One notification serves all writes that have waited for the previous one.
+  if (std::exchange(active.stored_end_serial, truncate_serial) != truncate_serial)
+    active.stored_end = 0;
   active.stored_end = std::max(active.stored_end, range.end);
   const Credit lock = co_await active.size_mutex.acquire(1);
-  if (range.end <= size->minimum) co_return {};
-  range.end = std::max(range.end, active.stored_end);
+  if (is_truncated()) co_return co_await update_kernel_after_truncate(range);
+  if (range.end <= size.minimum) co_return {};
+  range.end = active.stored_end;
+  const bool is_emptying = !size.emptying_handles.empty();
   const auto raise_size = [&] { return notifier_.raise_size(range.file, range.end); };
   CO_RETURN_IF_ERROR(co_await page_cache_.apply_external_extension(range, std::cref(raise_size)));
-  if (active.truncate_count == 0 && active.truncate_serial == truncate_serial)
-    size->minimum = std::max(size->minimum, range.end);
+  if (!is_emptying && !is_truncated()) size.raise_minimum(range.end);
   co_return {};
+}
+
+/// The kernel takes the size of the truncate, whichever of the two was stored first.
+Task<Status> SharedMemoryWrites::update_kernel_after_truncate(FileRange range) {
+  while (active_files_.at(range.file).truncate_count > 0) co_await changed_.wait();
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await file_system_.get_attributes(range.file));
+  range.end = std::min(range.end, attributes.size);
+  if (range.begin >= range.end) co_return {};
+  co_return co_await page_cache_.apply_external_write(range);
 }
 
 Task<> SharedMemoryWrites::run_barrier(FileHandle handle) {
@@ -110,8 +120,7 @@ void SharedMemoryWrites::begin_truncate(FileId file) {
 void SharedMemoryWrites::end_truncate(FileId file) {
   File& active = active_files_.at(file);
   --active.truncate_count;
-  ++active.truncate_serial;
-  active.stored_end = 0;
+  ++active.ended_truncate_count;
   release_file(file);
   changed_.notify_all();
 }

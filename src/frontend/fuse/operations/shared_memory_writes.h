@@ -51,15 +51,21 @@ class SharedMemoryWrites final : public ClientMutations {
   struct File {
     size_t user_count = 0;
     size_t truncate_count = 0;
-    uint64_t truncate_serial = 0;  ///< Of the last truncate that has ended.
-    uint64_t stored_end = 0;       ///< Of the writes since then.
+    uint64_t ended_truncate_count = 0;
+    std::shared_ptr<KernelSize> size;  ///< Is set by the first write.
+    uint64_t stored_end = 0;           ///< Of the writes with `stored_end_serial`.
+    uint64_t stored_end_serial = 0;
     CreditPool size_mutex{1};
+
+    /// Changes at the end of each truncate and of each open with O_TRUNC.
+    uint64_t get_truncate_serial() const { return ended_truncate_count + size->emptying_count; }
   };
 
   std::optional<FileHandle> find_handle(const ClientWrite& write) const;
   bool allows_write(FileId file) const;
   Task<Status> store_bytes(KernelFile file, const ClientWrite& write);
   Task<Status> update_kernel(FileRange range, uint64_t truncate_serial);
+  Task<Status> update_kernel_after_truncate(FileRange range);
   void release_file(FileId file);
 
   FileSystem& file_system_;

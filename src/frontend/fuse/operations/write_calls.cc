@@ -19,9 +19,14 @@ Error make_interleaving_error(FileId file) {
 }  // namespace
 
 void WriteCalls::add_handle(KernelFile file, uint64_t size, bool is_emptied) {
-  if (is_emptied) KernelSizes::Change(sizes_, file.id).confirm_size(0);
-  if (!file.is_writable) return;
+  if (!is_emptied && !file.is_writable) return;
   const std::shared_ptr<KernelSize> kernel_size = sizes_.get_size(file.id);
+  if (is_emptied) {
+    KernelSizes::Change(sizes_, file.id).confirm_size(0);
+    kernel_size->emptying_handles.insert(file.handle);
+    ++kernel_size->emptying_count;
+  }
+  if (!file.is_writable) return;
   if (handle_counts_[file.id]++ == 0) {
     // While a file is closed, the kernel takes its size from any reply.
     kernel_size->minimum = 0;
@@ -32,6 +37,8 @@ void WriteCalls::add_handle(KernelFile file, uint64_t size, bool is_emptied) {
 }
 
 void WriteCalls::remove_handle(KernelFile file) {
+  if (handle_counts_.contains(file.id))
+    sizes_.get_size(file.id)->emptying_handles.erase(file.handle);
   if (handles_.erase(file.handle) == 0 || --handle_counts_.at(file.id) > 0) return;
   handle_counts_.erase(file.id);
   sizes_.get_size(file.id)->append.reset();
@@ -42,6 +49,7 @@ auto WriteCalls::store_request(Request request, WriteAttempt& attempt,
                                bool allows_direct_short_count) -> Task<Result<StoredRange>> {
   Handle& handle = handles_.at(request.file.handle);
   KernelSize& size = *handle.size;
+  size.emptying_handles.erase(request.file.handle);
   Write write{request, attempt, handle, handle.run, size.expected};
   if (write.run && (write.run->thread != attempt.thread || write.run->range.end != request.offset))
     write.run.reset();
@@ -57,7 +65,7 @@ auto WriteCalls::store_request(Request request, WriteAttempt& attempt,
                      }};
       size.append->record_announcement(size.expected);
     }
-    size.minimum = std::max(size.minimum, end);
+    size.raise_minimum(end);
     size.expected = std::max(size.expected, end);
     handle.run = {attempt.thread,
                   {write.run ? write.run->range.begin : request.offset, end},
@@ -340,10 +348,13 @@ Task<bool> WriteCalls::continues_atomic_append(Write& write) {
 Task<Result<uint64_t>> WriteCalls::measure_size(Write& write) {
   KernelSize& size = *write.handle.size;
   const uint64_t serial = size.serial;
+  const bool is_emptying = !size.emptying_handles.empty();
   CO_ASSIGN_OR_RETURN(const KernelAttributes kernel,
                       co_await descriptors_.get_attributes(write.file.id));
   if (size.is_unchanged_since(serial)) {
-    size.minimum = size.expected = kernel.size;
+    size.minimum = 0;
+    if (!is_emptying) size.raise_minimum(kernel.size);
+    size.expected = kernel.size;
     size.is_confirmed = true;
   }
   write.is_size_exact = size.is_unchanged_since(write.handle.size_serial);
