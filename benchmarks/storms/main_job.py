@@ -14,7 +14,7 @@ from pathlib import Path
 from .bench_runs import get_worker_arguments, report_request_balance, run_bench
 from .hosts import ARCHIVE_PORT_OFFSET, Hosts
 from .report import report_measurement
-from .store import Store, StoreOptions, StormFailure, start_store
+from .store import Store, StoreOptions, StormFailure, check_eviction_count, start_store
 
 ARCHIVE_PROCESSES_PER_HOST = 4
 # The workers of a silent machine repeat their phase elsewhere after this time.
@@ -92,6 +92,8 @@ def run_main_job(hosts: Hosts, store_options: StoreOptions, options: MainJobOpti
             with report_request_balance(store, "workers"):
                 run_workers(store, dataset, options)
             run_staging_command(store, "stage-out", "/results", f"{archive}/results")
-            store.check_eviction_count(options.lost_node_count if options.fault_command else 0)
+            eviction_count = store.get_eviction_count()
             report_measurement(hosts, "teardown", seconds=store.tear_down())
         run_bench(hosts, ["check", str(archive), *archive_arguments], uses_preload=False)
+    # Last, so that the results of a run with a needless eviction are checked too.
+    check_eviction_count(eviction_count, options.lost_node_count if options.fault_command else 0)

@@ -20,6 +20,11 @@ class StormFailure(Exception):
     """The store has broken a requirement that does not depend on speed."""
 
 
+def check_eviction_count(count: int | None, expected_count: int) -> None:
+    if count is not None and count != expected_count:
+        raise StormFailure(f"the store has had {count} evictions, expected {expected_count}")
+
+
 @dataclass(frozen=True)
 class StoreOptions:
     node_count: int
@@ -91,10 +96,12 @@ class Store:
                                 stdout=subprocess.PIPE, timeout=TIMEOUT_SECONDS)
         return json.loads(result.stdout)
 
+    def get_eviction_count(self) -> int | None:
+        """Returns None except on host 0."""
+        return int(self.get_status()["evictions"]) if self.hosts.index == 0 else None
+
     def check_eviction_count(self, expected_count: int) -> None:
-        """Does nothing except on host 0."""
-        if self.hosts.index == 0 and (count := self.get_status()["evictions"]) != expected_count:
-            raise StormFailure(f"the store has had {count} evictions, expected {expected_count}")
+        check_eviction_count(self.get_eviction_count(), expected_count)
 
     def run_command(self, *arguments: str) -> None:
         subprocess.run([EXECUTABLE, *arguments, self._state_option], check=True,
