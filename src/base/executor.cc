@@ -1,5 +1,7 @@
 #include "base/executor.h"
 
+#include "base/check.h"
+
 namespace mayfly {
 
 struct Executor::RootTask {
@@ -18,10 +20,11 @@ struct Executor::RootTask {
 Executor::RootTask Executor::run_root(Task<> task) { co_await task; }
 
 void Executor::spawn(Task<> task) {
+  MAYFLY_CHECK(is_accessible());
   const auto handle = run_root(std::move(task)).handle;
   handle.promise().executor = this;
   handle.promise().hook.handle = handle;
-  tasks_.push_back(handle.promise().hook);
+  tasks_->push_back(handle.promise().hook);
   handle.resume();
 }
 
@@ -31,7 +34,7 @@ Duration Executor::get_random_duration(Duration minimum, Duration maximum) {
 }
 
 void Executor::destroy_tasks() {
-  while (!tasks_.empty()) tasks_.back().handle.destroy();
+  while (!tasks_->empty()) tasks_->back().handle.destroy();
 }
 
 }  // namespace mayfly

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 #include <boost/intrusive/list.hpp>
 
 #include "base/task.h"
@@ -31,7 +32,8 @@ struct TimerId {
 /// At most one callback of an executor runs at a time, so protocol code ("on the executor") needs
 /// no locks. The daemon runs callbacks on whichever thread owns the executor at that moment,
 /// and does system calls, copies and checksums outside it. The simulator runs all nodes in one
-/// thread. Methods must be called on the executor unless they say otherwise.
+/// thread. Methods must be called on the executor unless they say otherwise. A node may have
+/// several executors: see base/partitions.h.
 class Executor {
  public:
   virtual ~Executor() = default;
@@ -45,7 +47,7 @@ class Executor {
   /// Returns 64 random bits that are not suitable for secrets.
   virtual uint64_t get_random() = 0;
 
-  /// Runs `callback` on the executor, in posting order. Thread-safe. When called from outside the
+  /// Runs `callback` on the executor, in posting order. Thread-safe. When called from outside every
   /// executor it may run callbacks before it returns, so the caller must hold no mutex.
   virtual void post(Callback callback) = 0;
 
@@ -62,6 +64,13 @@ class Executor {
   /// Guarantees that the timer's callback does not start. Does nothing if it already has.
   virtual void cancel_timer(TimerId timer) = 0;
 
+  /// Runs `function` on this executor and the calling thread, once the running callback has ended.
+  /// Call it on the client or control partition, for the server partition. See `call_locked`.
+  virtual void run_locked(absl::FunctionRef<void()> function) { function(); }
+
+  /// Returns false if the caller is another partition that may not use this one's state.
+  virtual bool is_accessible() const { return true; }
+
   /// Runs `task` up to its first suspension, and owns it until it completes.
   void spawn(Task<> task);
 
@@ -73,6 +82,9 @@ class Executor {
   /// destroying the objects that the tasks refer to.
   void destroy_tasks();
 
+  /// Makes `owner` destroy this executor's tasks. One thread must run both.
+  void share_tasks(Executor& owner) { tasks_ = owner.tasks_; }
+
  private:
   struct RootTask;
   struct RootHook : ListHook {
@@ -81,7 +93,8 @@ class Executor {
 
   static RootTask run_root(Task<> task);
 
-  IntrusiveList<RootHook> tasks_;
+  IntrusiveList<RootHook> own_tasks_;
+  IntrusiveList<RootHook>* tasks_ = &own_tasks_;
 };
 
 /// `co_await RunUnlocked(function)` calls `function` outside the executor, on the same thread.

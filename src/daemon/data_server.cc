@@ -4,7 +4,6 @@
 
 #include <ctime>
 
-#include "cluster/membership/factory.h"
 #include "daemon/background_log.h"
 #include "daemon/control_server.h"
 #include "daemon/node_checks.h"
@@ -53,15 +52,17 @@ class DataServer {
 
   Status start_serving(MountDescriptors descriptors, const Mount& mount) {
     limit_memory();
-    ASSIGN_OR_RETURN(executor_,
-                     ThreadedExecutor::create(
-                         {options_.resources.thread_count, options_.resources.poll_duration,
-                          options_.resources.bulk_thread_count, options_.resources.has_home_thread,
-                          options_.resources.allocation_cache_bytes}));
+    ASSIGN_OR_RETURN(
+        executor_,
+        ThreadedExecutor::create(
+            {options_.resources.thread_count, options_.resources.poll_duration,
+             options_.resources.bulk_thread_count, options_.resources.has_home_thread,
+             options_.resources.allocation_cache_bytes, options_.resources.is_partitioned}));
     RETURN_IF_ERROR(create_transport());
     if (!options_.disk_files.empty())
-      disk_ = create_striped_file_disk(*executor_, std::move(options_.disk_files),
-                                       options_.resources.disk_bytes);
+      disk_ =
+          create_striped_file_disk(executor_->get_partitions().server,
+                                   std::move(options_.disk_files), options_.resources.disk_bytes);
     ASSIGN_OR_RETURN(block_memory_,
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));
@@ -124,13 +125,13 @@ class DataServer {
 
   void create_protocol_stack() {
     const Layout layout{kShardsPerNode * options_.settings.node_count};
-    endpoint_.emplace(*executor_, *transport_, options_.rank,
-                      get_timeout_factor(options_.settings.node_count));
-    store_ = create_store(*executor_, disk_.get(),
+    const Partitions partitions = executor_->get_partitions();
+    cluster_.emplace(partitions, *transport_, options_.rank,
+                     get_timeout_factor(options_.settings.node_count));
+    store_ = create_store(partitions.server, disk_.get(),
                           {get_budget().store_bytes, options_.resources.disk_bytes});
     const Address& address = options_.transport_listener.address;
-    membership_ = create_membership(
-        *executor_, *endpoint_,
+    cluster_->start_membership(
         {.domain_ids = options_.first_domain_ids,
          .shard_count = layout.shard_count,
          .incarnation = options_.incarnation,
@@ -141,6 +142,8 @@ class DataServer {
          .has_predecessor_exited = std::bind_front(is_listener_closed, address),
          .startup_grace = options_.settings.deadline,
          .get_processor_time = get_processor_time});
+    endpoint_ = &cluster_->get_client().endpoint;
+    membership_ = &cluster_->get_client().membership;
     membership_->add_observer([this](const auto&...) {
       count_reprotected_shards();
       report_replacement();
@@ -149,7 +152,7 @@ class DataServer {
     const uint64_t write_behind_bytes =
         options_.settings.uses_write_behind ? budget.client_bytes / 2 : 0;
     budget.client_bytes -= write_behind_bytes;
-    node_.emplace(*executor_, *endpoint_, *membership_, *store_,
+    node_.emplace(*cluster_, *store_,
                   NodeOptions{layout, budget, options_.settings.io_timeout,
                               block_memory_.mapping.get_bytes()});
     create_staging(layout);
@@ -160,9 +163,7 @@ class DataServer {
   }
 
   void create_staging(const Layout& layout) {
-    const auto get_application_io_count = [this] {
-      return node_->get_counters().application_io_count;
-    };
+    const auto get_application_io_count = [this] { return node_->get_application_io_count(); };
     archive_throttle_.emplace(
         *executor_, *endpoint_, *membership_, archive_threads_,
         ArchiveThrottleOptions{options_.settings.archive_limits,
@@ -233,7 +234,8 @@ class DataServer {
   }
 
   Task<> serve_request(GetNodeReport request, StagingSlot, ControlServer::Responder respond) {
-    const Result<NodeReport> reply = co_await make_report(request);
+    const Result<NodeReport> reply =
+        co_await run_on(executor_->get_partitions().control, [&] { return make_report(request); });
     co_await RunUnlocked([&] { respond(encode(reply)); });
   }
 
@@ -325,9 +327,10 @@ class DataServer {
   std::unique_ptr<ThreadedExecutor> executor_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<Disk> disk_;
-  std::optional<Endpoint> endpoint_;
+  std::optional<ClusterAccess> cluster_;
   std::unique_ptr<Store> store_;
-  std::unique_ptr<Membership> membership_;
+  Endpoint* endpoint_ = nullptr;  ///< This and `membership_` are those of the client partition.
+  Membership* membership_ = nullptr;
   ipc::SharedMemory block_memory_;
   std::optional<Node> node_;
   std::unique_ptr<FileSystem> write_behind_;

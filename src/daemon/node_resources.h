@@ -21,6 +21,7 @@ struct NodeResources {
   uint32_t thread_count = 1;
   uint32_t bulk_thread_count = 0;
   bool has_home_thread = false;
+  bool is_partitioned = false;          ///< See base/partitions.h.
   uint64_t allocation_cache_bytes = 0;  ///< For each of those threads.
   Duration poll_duration = 0us;
   uint32_t connection_count = 1;  ///< To each peer, on each of the two bulk channels.

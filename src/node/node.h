@@ -2,13 +2,12 @@
 
 #include <memory>
 
-#include "cluster/membership/membership.h"
 #include "cluster/placement/layout.h"
 #include "fs/api/file_system.h"
 #include "fs/api/locality_options.h"
 #include "metadata/protocol/inode_hint.h"
+#include "node/cluster_access.h"
 #include "replication/traffic_counters.h"
-#include "rpc/endpoint.h"
 #include "storage/memory_budget.h"
 #include "storage/store.h"
 
@@ -35,12 +34,12 @@ struct NodeOptions {
 /// The protocol stack of one node above membership and storage: shard replicas, the metadata and
 /// data services, and the file system client. The daemon and the simulator both run it.
 ///
-/// Construct it on the executor while `membership` is still at epoch 1. Stop the executor before
+/// Construct it on the control partition while the view is still at epoch 1. `store` runs on the
+/// server partition, and the methods on the client or control partition. Stop the executors before
 /// destroying it.
 class Node {
  public:
-  Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store& store,
-       const NodeOptions& options);
+  Node(ClusterAccess& cluster, Store& store, const NodeOptions& options);
   ~Node();
 
   FileSystem& get_file_system();
@@ -50,6 +49,7 @@ class Node {
   ClientMemory& get_client_memory();
   ImportControl& get_import_control();
   TrafficCounters get_counters() const;
+  uint64_t get_application_io_count() const;
   /// Returns this node's part of the space, as applications count it: one copy.
   FileSystemUsage get_own_usage() const;
 
@@ -67,7 +67,8 @@ class Node {
   /// `lease` has ended. Close its handles before destroying it.
   std::unique_ptr<FileSystem> create_fenced_file_system(LeaseId lease);
 
-  /// Returns the contents of `copy` of `shard` for inspection, or null if it is not on this node.
+  /// Returns the contents of `copy` of `shard` for inspection on the server partition, or null if
+  /// it is not on this node.
   ShardStore* find_copy(ShardId shard, CopyId copy);
 
   /// As above, for the primary copy without its uncommitted mutations. Destroy the result before

@@ -9,12 +9,12 @@
 
 namespace mayfly {
 
-/// The services and settings that all protocol components of one node share.
+/// The services and settings that all protocol components of one partition share.
 struct NodeContext {
   Executor& executor;
   Endpoint& endpoint;
   Membership& membership;
-  Store& store;
+  Store& store;  ///< Belongs to the server partition. The client uses `LocalSpace`.
   Layout layout;
   MemoryBudget budget;
   mutable TrafficCounters counters;

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <functional>
 
 namespace mayfly {
 
-/// The work of one daemon since its start.
+/// The work of one daemon since its start. Every member is a `uint64_t`.
 struct TrafficCounters {
   /// Attempts that reached this node as a shard's primary. A batch counts once for each shard.
   uint64_t requests_served = 0;
@@ -26,5 +30,12 @@ struct TrafficCounters {
   uint64_t scrubbed_bytes = 0;
   uint64_t scrub_repaired_blocks = 0;
 };
+
+inline TrafficCounters add_counters(const TrafficCounters& first, const TrafficCounters& second) {
+  using Values = std::array<uint64_t, sizeof(TrafficCounters) / sizeof(uint64_t)>;
+  auto sums = std::bit_cast<Values>(first);
+  std::ranges::transform(sums, std::bit_cast<Values>(second), sums.begin(), std::plus());
+  return std::bit_cast<TrafficCounters>(sums);
+}
 
 }  // namespace mayfly

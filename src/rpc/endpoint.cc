@@ -14,6 +14,21 @@ constexpr uint32_t kUnreachableAfterTicks = 10;
 constexpr uint32_t kUnreachableRetentionTicks = 2 * kUnreachableAfterTicks;
 constexpr uint32_t kMaxObserverIntervalTicks = 16;
 
+/// The step between the call ids of one partition.
+constexpr uint64_t kMaxPartitionCount = 4;
+
+/// A random start keeps a restarted node from matching replies to its predecessor's calls.
+uint64_t draw_first_call_id(Executor& executor, size_t partition_index) {
+  MAYFLY_CHECK(partition_index < kMaxPartitionCount);
+  return (executor.get_random() / 2 / kMaxPartitionCount + 1) * kMaxPartitionCount +
+         partition_index;
+}
+
+/// For a counter with one writer.
+void add_count(std::atomic<uint64_t>& counter, uint64_t count) {
+  counter.store(counter.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
+}
+
 uint64_t count_bytes(const Encoded& body) {
   uint64_t byte_count = body.bytes.size();
   for (const Buffer& buffer : body.payload) byte_count += buffer.size();
@@ -44,7 +59,9 @@ enum class Endpoint::FrameKind : uint8_t {
   kRequest,
   kReply,
   kErrorReply,
-  kProbe,        ///< Asks whether `call_id` is being served. With call id 0 it is a ping.
+  /// Asks whether `call_id` is being served. The body is the call's message type. With call id 0 it
+  /// is a ping.
+  kProbe,
   kUnknownCall,  ///< Answers a probe for a call that is not being served.
 };
 
@@ -53,15 +70,53 @@ Endpoint::Endpoint(Executor& executor, Transport& transport, NodeId self, int ti
       transport_(transport),
       self_(self),
       tick_interval_(timeout_factor * kTickInterval),
-      // A random start keeps a restarted node from matching replies to its predecessor's calls.
-      next_call_id_(executor.get_random() / 2 + 1) {
+      control_(*this),
+      next_call_id_(draw_first_call_id(executor, 0)) {
   transport_.set_receiver([this](Origin origin, Frame frame) {
-    traffic_.received_bytes += count_bytes(frame.body);
+    Endpoint& receiver = route_frame(frame);
+    add_count(receiver.received_bytes_, count_bytes(frame.body));
     if (static_cast<FrameKind>(frame.header.kind) == FrameKind::kRequest) {
-      ++traffic_.served_call_count;
+      add_count(receiver.served_call_count_, 1);
     }
-    receive_frame(origin, std::move(frame));
+    receiver.receive_frame(origin, std::move(frame));
   });
+}
+
+Endpoint::Endpoint(Executor& executor, Endpoint& control)
+    : executor_(executor),
+      transport_(control.transport_),
+      self_(control.self_),
+      tick_interval_(control.tick_interval_),
+      control_(control),
+      next_call_id_(draw_first_call_id(executor, control.partitions_.size())) {
+  control.partitions_.push_back(this);
+  transport_.set_router(
+      [&control](const Frame& frame) -> Executor& { return control.route_frame(frame).executor_; });
+}
+
+Endpoint& Endpoint::route_frame(const Frame& frame) const {
+  const std::vector<Endpoint*>& partitions = control_.partitions_;
+  if (partitions.size() == 1) return control_;
+  const auto kind = static_cast<FrameKind>(frame.header.kind);
+  if (kind != FrameKind::kMessage && kind != FrameKind::kRequest && kind != FrameKind::kProbe) {
+    return *partitions[std::min(frame.header.call_id % kMaxPartitionCount, partitions.size() - 1)];
+  }
+  const uint32_t message_type = kind == FrameKind::kProbe
+                                    ? Decoder(frame.body.bytes).read_value<uint32_t>()
+                                    : frame.header.message_type;
+  return **std::find_if(partitions.begin(), partitions.end() - 1, [&](const Endpoint* partition) {
+    return partition->handlers_.contains(message_type);
+  });
+}
+
+EndpointTraffic Endpoint::get_traffic() const {
+  EndpointTraffic traffic;
+  for (const Endpoint* partition : control_.partitions_) {
+    traffic.sent_bytes += partition->sent_bytes_;
+    traffic.received_bytes += partition->received_bytes_;
+    traffic.served_call_count += partition->served_call_count_;
+  }
+  return traffic;
 }
 
 Frame Endpoint::make_frame(FrameKind kind, uint64_t call_id, Encoded body, uint32_t message_type) {
@@ -71,8 +126,10 @@ Frame Endpoint::make_frame(FrameKind kind, uint64_t call_id, Encoded body, uint3
 Task<Result<Encoded>> Endpoint::call_encoded(NodeId peer, uint32_t message_type, Channel channel,
                                              Encoded body, CallOptions options) {
   if (peer != self_) CO_RETURN_IF_ERROR(check_frame_size(body));
+  MAYFLY_CHECK(executor_.is_accessible());
   PendingCall call;
-  call.call_id = next_call_id_++;
+  call.call_id = std::exchange(next_call_id_, next_call_id_ + kMaxPartitionCount);
+  call.message_type = message_type;
   call.peer = peer;
   call.channel = options.channel.value_or(channel);
   call.flow = options.flow;
@@ -104,11 +161,14 @@ void Endpoint::abort_calls() {
 }
 
 void Endpoint::disconnect_peer(NodeId peer) {
+  MAYFLY_CHECK(&control_ == this);
   if (peer == self_) return;
   transport_.disconnect_peer(peer);
   silent_ticks_.erase(peer);
-  for (PendingCall& call : calls_in_order_) {
-    if (call.peer == peer) call.completed.notify_one();
+  for (Endpoint* partition : partitions_) {
+    for (PendingCall& call : partition->calls_in_order_) {
+      if (call.peer == peer) call.completed.notify_one();
+    }
   }
 }
 
@@ -122,23 +182,32 @@ std::vector<NodeId> Endpoint::get_unreachable_peers() const {
 
 void Endpoint::send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) {
   if (peer == self_) return deliver_locally(std::move(frame));
-  if (is_sending_stopped_) return;
-  traffic_.sent_bytes += count_bytes(frame.body);
+  if (control_.is_sending_stopped_) return;
+  add_count(sent_bytes_, count_bytes(frame.body));
   transport_.send_frame(peer, channel, flow, std::move(frame));
-  silent_ticks_.try_emplace(peer, 0);
-  if (!std::exchange(is_monitoring_, true)) executor_.spawn(monitor_peers());
+  {
+    const std::lock_guard lock(control_.peer_mutex_);
+    control_.silent_ticks_.try_emplace(peer, 0);
+    if (std::exchange(control_.is_monitoring_, true)) return;
+  }
+  const auto start_monitor = [&control = control_] {
+    control.executor_.spawn(control.monitor_peers());
+  };
+  if (&control_ == this) return start_monitor();
+  control_.executor_.post(start_monitor);
 }
 
 void Endpoint::send_reply(Origin origin, Frame frame) {
   if (origin.node == self_) return deliver_locally(std::move(frame));
-  if (is_sending_stopped_) return;
-  traffic_.sent_bytes += count_bytes(frame.body);
+  if (control_.is_sending_stopped_) return;
+  add_count(sent_bytes_, count_bytes(frame.body));
   transport_.send_reply(origin, std::move(frame));
 }
 
 void Endpoint::deliver_locally(Frame frame) {
-  executor_.post([this, frame = std::move(frame)]() mutable {
-    receive_frame({.node = self_}, std::move(frame));
+  Endpoint& receiver = route_frame(frame);
+  receiver.executor_.post([&receiver, frame = std::move(frame)]() mutable {
+    receiver.receive_frame({.node = receiver.self_}, std::move(frame));
   });
 }
 
@@ -163,8 +232,11 @@ void Endpoint::receive_frame(Origin origin, Frame frame) {
 }
 
 void Endpoint::receive_answer(NodeId peer, uint64_t call_id, Result<Encoded> result) {
-  silent_ticks_.erase(peer);
-  unreachable_until_.erase(peer);
+  if (peer != self_) {
+    const std::lock_guard lock(control_.peer_mutex_);
+    control_.silent_ticks_.erase(peer);
+    control_.unreachable_until_.erase(peer);
+  }
   const auto found = calls_by_id_.find(call_id);
   if (found == calls_by_id_.end()) return;
   PendingCall& call = *found->second;
@@ -193,9 +265,12 @@ Task<> Endpoint::serve_frame(Origin origin, Frame frame) {
 }
 
 Task<> Endpoint::monitor_peers() {
-  while (!calls_in_order_.empty() || !silent_ticks_.empty()) {
+  const auto has_calls = [](const Endpoint* partition) {
+    return !partition->calls_in_order_.empty();
+  };
+  while (std::ranges::any_of(partitions_, has_calls) || !silent_ticks_.empty()) {
     co_await sleep_for(tick_interval_);
-    probe_slow_calls();
+    for (Endpoint* partition : partitions_) partition->probe_slow_calls();
     ping_silent_peers();
   }
   is_monitoring_ = false;
@@ -204,10 +279,11 @@ Task<> Endpoint::monitor_peers() {
 void Endpoint::probe_slow_calls() {
   for (PendingCall& call : calls_in_order_) {
     if (call.peer == self_ || ++call.age_ticks % kProbeIntervalTicks != 0) continue;
-    send_frame(call.peer, call.channel, call.flow, make_frame(FrameKind::kProbe, call.call_id));
+    send_frame(call.peer, call.channel, call.flow,
+               make_frame(FrameKind::kProbe, call.call_id, encode(call.message_type)));
     if (call.channel == Channel::kControl || call.channel == Channel::kEcho) continue;
     if (std::has_single_bit(call.age_ticks) || call.age_ticks % kMaxObserverIntervalTicks == 0) {
-      slow_call_observer_(call.peer);
+      control_.slow_call_observer_(call.peer);
     }
   }
 }

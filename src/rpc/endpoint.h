@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <string_view>
@@ -9,8 +10,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include "base/condition.h"
+#include "base/spinning_mutex.h"
 #include "rpc/transport.h"
 
 namespace mayfly {
@@ -61,12 +64,19 @@ struct EndpointTraffic {
 /// reports a call that it is not serving. A silent peer is pinged on the control channel and
 /// disconnected if it stays silent. Requests are never resent here, but the transport may
 /// duplicate one, so handlers must tolerate running twice.
+///
+/// Each partition of a node has an endpoint, with its own calls and handlers. That of the control
+/// partition watches the peers for all.
 class Endpoint {
  public:
   using EncodedHandler = std::function<Task<Result<Encoded>>(CallContext&, Encoded)>;
 
   /// `timeout_factor` multiplies the intervals of probes, and the time until a peer is unreachable.
   Endpoint(Executor& executor, Transport& transport, NodeId self, int timeout_factor = 1);
+
+  /// Adds a partition to the node of `control`, before its first frame. Only the partition that is
+  /// added last may register handlers after the callback that constructs it.
+  Endpoint(Executor& executor, Endpoint& control);
 
   NodeId get_self() const { return self_; }
 
@@ -115,7 +125,9 @@ class Endpoint {
   void send_encoded(NodeId peer, uint32_t message_type, Channel channel, Encoded body);
   void register_handler(uint32_t message_type, EncodedHandler handler);
 
-  /// Closes the connections of `peer` and fails the calls to it with kOutcomeUnknown.
+  /// Closes the connections of `peer` and fails the calls of all partitions to it with
+  /// kOutcomeUnknown. This, the next method and those for unreachable peers and slow calls are for
+  /// the control partition.
   void disconnect_peer(NodeId peer);
 
   /// Drops every later frame to another node, as if this one were partitioned for good.
@@ -138,13 +150,15 @@ class Endpoint {
     slow_call_observer_ = std::move(observer);
   }
 
-  const EndpointTraffic& get_traffic() const { return traffic_; }
+  /// Returns the totals of all partitions.
+  EndpointTraffic get_traffic() const;
 
  private:
   enum class FrameKind : uint8_t;
 
   struct PendingCall : ListHook {
     uint64_t call_id = 0;
+    uint32_t message_type = 0;
     NodeId peer;
     Channel channel = Channel::kControl;
     uint32_t flow = 0;
@@ -162,6 +176,8 @@ class Endpoint {
 
   static Frame make_frame(FrameKind kind, uint64_t call_id, Encoded body = {},
                           uint32_t message_type = 0);
+  /// Returns the endpoint that must receive `frame`. Thread-safe.
+  Endpoint& route_frame(const Frame& frame) const;
   void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame);
   void send_reply(Origin origin, Frame frame);
   void deliver_locally(Frame frame);
@@ -176,17 +192,28 @@ class Endpoint {
   Transport& transport_;
   const NodeId self_;
   const Duration tick_interval_;
-  uint64_t next_call_id_;
-  bool is_monitoring_ = false;
-  bool is_sending_stopped_ = false;
-  std::map<uint32_t, EncodedHandler> handlers_;
+  Endpoint& control_;
+  absl::node_hash_map<uint32_t, EncodedHandler> handlers_;
+
+  alignas(64) uint64_t next_call_id_;  ///< Its low bits are the index in `partitions_`.
   IntrusiveList<PendingCall> calls_in_order_;
   absl::flat_hash_map<uint64_t, PendingCall*> calls_by_id_;
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> served_calls_;
+  // Only this partition changes the three.
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  std::atomic<uint64_t> received_bytes_ = 0;
+  std::atomic<uint64_t> served_call_count_ = 0;
+
+  // The rest is used only in `control_`.
+  alignas(64) std::vector<Endpoint*> partitions_{this};
+  bool is_sending_stopped_ = false;
+  std::function<void(NodeId)> slow_call_observer_ = [](NodeId) {};
+
+  /// Guards the members below between the other partitions, which the control partition excludes.
+  alignas(64) SpinningMutex peer_mutex_;
+  bool is_monitoring_ = false;
   absl::btree_map<NodeId, uint32_t> silent_ticks_;  ///< Peers that owe an answer.
   absl::btree_map<NodeId, TimePoint> unreachable_until_;
-  std::function<void(NodeId)> slow_call_observer_ = [](NodeId) {};
-  EndpointTraffic traffic_;
 };
 
 }  // namespace mayfly

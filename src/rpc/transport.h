@@ -63,14 +63,19 @@ struct Origin {
 
 /// Carries frames between authenticated nodes. Frames may be lost, delayed, duplicated or
 /// reordered; in the absence of faults, those with equal peer, channel and flow arrive in order.
-/// All methods and the receiver run on the executor, and the receiver never runs inside a method.
+/// Any partition of the node may call the methods. The receiver never runs inside a method.
 class Transport {
  public:
   using Receiver = std::function<void(Origin, Frame)>;
+  using Router = std::function<Executor&(const Frame&)>;
 
   virtual ~Transport() = default;
 
   virtual void set_receiver(Receiver receiver) = 0;
+
+  /// Makes the receiver run on the partition that `router` returns, instead of the transport's
+  /// executor. Frames then keep their order within each partition. `router` must be thread-safe.
+  virtual void set_router(Router router) = 0;
 
   /// Queues `frame` for another node, connecting if necessary. `flow` selects one of the
   /// channel's connections.

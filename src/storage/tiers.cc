@@ -73,6 +73,7 @@ void Tiers::replace_blocks(BlockCounts old_counts, BlockCounts new_counts) {
 }
 
 std::optional<Credit> Tiers::try_lend_memory(LoanPurpose purpose, uint64_t bytes) {
+  MAYFLY_CHECK(executor_.is_accessible());
   // Data that was admitted against the lent RAM must fit on the disk instead.
   const bool has_disk_space =
       disk_allocator_.get_used_bytes() + kMinFreeDiskHeadrooms * limits_.headroom_bytes <
@@ -84,6 +85,7 @@ std::optional<Credit> Tiers::try_lend_memory(LoanPurpose purpose, uint64_t bytes
 }
 
 StoreUsage Tiers::get_usage() const {
+  MAYFLY_CHECK(executor_.is_accessible());
   const uint64_t memory_capacity = get_memory_capacity_bytes();
   // Data needs some RAM to pass through on its way to the disk.
   const uint64_t transit_bytes =

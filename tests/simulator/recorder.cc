@@ -44,7 +44,7 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
       {process_id, [](int id) { return id / 2; }});
   if (status.get_code() == EIO) spdlog::info("EIO: {}", status.get_error().to_string());
   if (status.get_code() == ENOSPC) {
-    const StoreUsage usage = node_.get_store().get_usage();
+    const StoreUsage usage = node_.get_store_usage();
     spdlog::info("ENOSPC: this node uses {} of {} bytes, and {} of {} for metadata",
                  usage.used.total_bytes, usage.capacity.total_bytes, usage.used.metadata_bytes,
                  usage.capacity.metadata_bytes);

@@ -85,7 +85,7 @@ class SeedRun {
                  .recovery_deadline = TimePoint(kWorkloadDuration + kRecoveryTimeout)},
         input_(draw_input(simulation_, scenario_, history_)),
         workload_(simulation_, scenario_, history_),
-        cluster_(simulation_, make_cluster_options()),
+        cluster_(simulation_, make_cluster_options(/*is_partitioned=*/seed % 2 == 0)),
         injector_(cluster_, scenario_, history_, [this] { workload_.start_burst(); }) {
     spdlog::info("seed {}: {}", seed, scenario_.to_string());
     record_view(cluster_.get_latest_view());
@@ -123,8 +123,9 @@ class SeedRun {
     }
   }
 
-  ClusterOptions make_cluster_options() {
+  ClusterOptions make_cluster_options(bool is_partitioned) {
     ClusterOptions options = scenario_.cluster;
+    options.is_partitioned = is_partitioned;
     options.attach_services = [this](SimulatedNode& node) {
       node.get_membership().add_observer([this, &node](const ViewChange& change, auto /*changed*/) {
         history_.epoch_times[node.get_view().get_epoch()].push_back(simulation_.get_time());

@@ -53,8 +53,8 @@ Status compare_shard(SimulatedCluster& cluster, ShardId shard) {
   // Both snapshots precede `run_task`, during which a migration may commit and destroy a copy.
   auto primary_read = read_shard_contents(*primary_store);
   auto backup_read = read_shard_contents(*backup_store);
-  const Result<ShardContents> primary = primary_node.run_task(std::move(primary_read));
-  const Result<ShardContents> backup = backup_node.run_task(std::move(backup_read));
+  const Result<ShardContents> primary = primary_node.run_server_task(std::move(primary_read));
+  const Result<ShardContents> backup = backup_node.run_server_task(std::move(backup_read));
   if (!primary) return primary.get_error();
   if (!backup) return backup.get_error();
   return compare_shard_contents(*primary, *backup);
@@ -66,15 +66,19 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
                              const ClusterOptions& options, NodeId id, Incarnation incarnation)
     : incarnation_(incarnation),
       executor_(simulation, draw_drift_ppm(simulation, options.max_drift_ppm)),
+      partitions_(executor_.create_partitions(options.is_partitioned ||
+                                              std::getenv("MAYFLY_X_PARTITIONS"))),
       transport_(network.create_transport(id, executor_)),
-      endpoint_(executor_, *transport_, id),
-      membership_(
-          create_membership(executor_, endpoint_,
-                            make_membership_options(simulation, executor_, options, incarnation))),
+      cluster_access_(partitions_, *transport_, id, /*timeout_factor=*/1),
+      client_([&] {
+        cluster_access_.start_membership(
+            make_membership_options(simulation, executor_, options, incarnation));
+        return cluster_access_.get_client();
+      }()),
       disk_(simulation),
-      store_(create_store(executor_, &disk_, make_store_options(options, id))),
+      store_(create_store(partitions_.server, &disk_, make_store_options(options, id))),
       block_cache_region_(options.budget.block_cache_bytes),
-      stack_(executor_, endpoint_, *membership_, *store_,
+      stack_(cluster_access_, *store_,
              {.layout = {options.shard_count, options.chunk_size},
               .budget = options.budget,
               .io_timeout = options.io_timeout,

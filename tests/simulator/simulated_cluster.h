@@ -34,6 +34,7 @@ struct ClusterOptions {
   Duration lease_duration = 2s;
   int64_t max_drift_ppm = 0;  ///< Each daemon's clock gains or loses a random part of this.
   bool rebalances = false;
+  bool is_partitioned = false;  ///< See base/partitions.h.
 
   /// Called on the executor of each daemon as it starts, restarts included. The result is destroyed
   /// after that executor has stopped and before the node's other parts.
@@ -47,14 +48,17 @@ class SimulatedNode {
                 NodeId id, Incarnation incarnation);
   ~SimulatedNode() { executor_.stop(); }
 
-  NodeId get_id() const { return endpoint_.get_self(); }
+  NodeId get_id() const { return client_.endpoint.get_self(); }
   Incarnation get_incarnation() const { return incarnation_; }
   SimulatedExecutor& get_executor() { return executor_; }
-  Endpoint& get_endpoint() { return endpoint_; }
-  Membership& get_membership() { return *membership_; }
-  const View& get_view() const { return membership_->get_view(); }
+  Endpoint& get_endpoint() { return client_.endpoint; }
+  Membership& get_membership() { return client_.membership; }
+  const View& get_view() const { return client_.membership.get_view(); }
   SimulatedDisk& get_disk() { return disk_; }
   Store& get_store() { return *store_; }
+  StoreUsage get_store_usage() const {
+    return call_locked(partitions_.server, [this] { return store_->get_usage(); });
+  }
   Node& get_stack() { return stack_; }
   FileSystem& get_file_system() { return stack_.get_file_system(); }
 
@@ -70,12 +74,19 @@ class SimulatedNode {
     return executor_.run_task(std::move(task));
   }
 
+  /// As above, for a task that uses the node's store.
+  template <typename T>
+  T run_server_task(Task<T> task) {
+    return run_task(run_on(partitions_.server, [&] { return std::move(task); }));
+  }
+
  private:
   const Incarnation incarnation_;
   SimulatedExecutor executor_;
+  const Partitions partitions_;
   std::unique_ptr<Transport> transport_;
-  Endpoint endpoint_;
-  std::unique_ptr<Membership> membership_;
+  ClusterAccess cluster_access_;
+  const PartitionServices client_;
   SimulatedDisk disk_;
   std::unique_ptr<Store> store_;
   std::vector<std::byte> block_cache_region_;

@@ -32,6 +32,8 @@ class SimulatedNetwork::NodeTransport final : public Transport {
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
 
+  void set_router(Router router) override { router_ = std::move(router); }
+
   void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
     const uint32_t connection_count =
         channel == Channel::kBackfill ? count_backfill_connections(network_.transports_.size()) : 2;
@@ -57,7 +59,8 @@ class SimulatedNetwork::NodeTransport final : public Transport {
     duplicate_repeated_buffers(frame.body.payload);
     // A reply's header has no message type, so the origin carries the request's to the filter.
     origin.connection_id |= uint64_t{frame.header.message_type} << 32;
-    executor_.post([this, origin, frame = std::move(frame)]() mutable {
+    Executor& executor = router_ ? router_(frame) : executor_;
+    executor.post([this, origin, frame = std::move(frame)]() mutable {
       if (receiver_) receiver_(origin, std::move(frame));
     });
   }
@@ -70,6 +73,7 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   Executor& executor_;
   const TransportRole role_;
   Receiver receiver_;
+  Router router_;
 };
 
 std::unique_ptr<Transport> SimulatedNetwork::create_transport(NodeId node, Executor& executor,

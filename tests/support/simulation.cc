@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kMillion = 1'000'000;
 constexpr Duration kWallTimeAtStart = 1'800'000'000s;
 constexpr Duration kMaxUnlockedDelay = 100us;
+constexpr Duration kMaxPartitionDelay = 4ms;
 constexpr Duration kThrottledTimeSlice = 1ms;
 
 Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
@@ -48,10 +49,51 @@ void Simulation::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }
 
+/// The server or control partition of a simulated process.
+class SimulatedExecutor::Partition final : public Executor {
+ public:
+  explicit Partition(SimulatedExecutor& process) : process_(process) { share_tasks(process); }
+
+  TimePoint get_time() const override { return process_.get_time(); }
+  int64_t get_wall_time_ns() const override { return process_.get_wall_time_ns(); }
+  uint64_t get_random() override { return process_.get_random(); }
+  void post(Callback callback) override { process_.post_to_partition(*this, std::move(callback)); }
+  void post_unlocked(Callback callback) override { process_.post_unlocked(std::move(callback)); }
+  bool is_accessible() const override { return process_.can_access(*this); }
+
+  TimerId start_timer(TimePoint deadline, Callback callback) override {
+    MAYFLY_CHECK(is_accessible());
+    return process_.add_timer(this, deadline, std::move(callback));
+  }
+
+  void cancel_timer(TimerId timer) override {
+    MAYFLY_CHECK(is_accessible());
+    process_.timers_.erase(timer);
+  }
+
+  void run_locked(absl::FunctionRef<void()> function) override {
+    if (is_accessible()) return function();
+    MAYFLY_CHECK(process_.running_partition_ == &process_ && this == process_.server_.get());
+    process_.bind_partition(this, function)();
+  }
+
+ private:
+  SimulatedExecutor& process_;
+};
+
 SimulatedExecutor::SimulatedExecutor(Simulation& simulation, int64_t drift_ppm)
     : simulation_(simulation),
       drift_ppm_(drift_ppm),
       clock_offset_(simulation.get_random_duration(1h, 1000h)) {}
+
+SimulatedExecutor::~SimulatedExecutor() { stop(); }
+
+Partitions SimulatedExecutor::create_partitions(bool are_separate) {
+  if (!are_separate) return {*this, *this, *this};
+  server_ = std::make_unique<Partition>(*this);
+  control_ = std::make_unique<Partition>(*this);
+  return {*this, *server_, *control_};
+}
 
 TimePoint SimulatedExecutor::get_time() const {
   const Duration elapsed = simulation_.get_time().time_since_epoch();
@@ -63,23 +105,58 @@ int64_t SimulatedExecutor::get_wall_time_ns() const {
       .count();
 }
 
-void SimulatedExecutor::post(Callback callback) {
+void SimulatedExecutor::post(Callback callback) { post_to_partition(*this, std::move(callback)); }
+
+bool SimulatedExecutor::can_access(const Executor& partition) const {
+  return running_partition_ == nullptr || running_partition_ == &partition ||
+         running_partition_ == control_.get();
+}
+
+Callback SimulatedExecutor::bind_partition(const Executor* partition, Callback callback) {
+  if (!server_) return callback;
+  return [this, partition, callback = std::move(callback)]() mutable {
+    const Executor* const outer_partition = std::exchange(running_partition_, partition);
+    std::exchange(callback, nullptr)();
+    running_partition_ = outer_partition;
+  };
+}
+
+void SimulatedExecutor::post_to_partition(const Executor& partition, Callback callback) {
   if (is_stopped_) return;
-  ready_.push_back(std::move(callback));
-  schedule_wakeup();
+  if (can_access(partition)) {
+    ready_.push_back(bind_partition(&partition, std::move(callback)));
+    return schedule_wakeup();
+  }
+  // Most delays are microseconds, and a few exceed a round trip to another node.
+  const uint64_t shift = simulation_.draw_bool(0.02) ? 0 : simulation_.draw_between(5, 12);
+  TimePoint& arrival = last_arrivals_[&partition];
+  arrival =
+      std::max(arrival, get_time() + get_random_duration(0ns, kMaxPartitionDelay / (1 << shift)));
+  add_timer(&partition, arrival, std::move(callback));
 }
 
 void SimulatedExecutor::post_unlocked(Callback callback) {
   // The delay lets other events run meanwhile, as other threads do in the daemon.
   const Duration delay = get_random_duration(0us, kMaxUnlockedDelay);
   processor_time_ += delay;
-  start_timer(get_time() + delay, std::move(callback));
+  add_timer(nullptr, get_time() + delay, std::move(callback));
 }
 
 TimerId SimulatedExecutor::start_timer(TimePoint deadline, Callback callback) {
+  MAYFLY_CHECK(is_accessible());
+  return add_timer(this, deadline, std::move(callback));
+}
+
+void SimulatedExecutor::cancel_timer(TimerId timer) {
+  MAYFLY_CHECK(is_accessible());
+  timers_.erase(timer);
+}
+
+TimerId SimulatedExecutor::add_timer(const Executor* partition, TimePoint deadline,
+                                     Callback callback) {
   const TimerId timer{deadline, next_sequence_++};
   if (is_stopped_) return timer;
-  timers_.emplace(timer, std::move(callback));
+  timers_.emplace(timer, bind_partition(partition, std::move(callback)));
   schedule_wakeup();
   return timer;
 }

@@ -2,11 +2,12 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <random>
 
 #include "base/check.h"
-#include "base/executor.h"
+#include "base/partitions.h"
 
 namespace mayfly {
 
@@ -57,7 +58,7 @@ class SimulatedExecutor final : public Executor {
  public:
   /// The clock starts at a random value and gains `drift_ppm` microseconds each second.
   explicit SimulatedExecutor(Simulation& simulation, int64_t drift_ppm = 0);
-  ~SimulatedExecutor() override { stop(); }
+  ~SimulatedExecutor() override;
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
@@ -65,7 +66,13 @@ class SimulatedExecutor final : public Executor {
   void post(Callback callback) override;
   void post_unlocked(Callback callback) override;
   TimerId start_timer(TimePoint deadline, Callback callback) override;
-  void cancel_timer(TimerId timer) override { timers_.erase(timer); }
+  void cancel_timer(TimerId timer) override;
+  bool is_accessible() const override { return can_access(*this); }
+
+  /// With `are_separate`, makes this the client partition of three. A post between the client and
+  /// the server then takes a random time, and the use of another partition's timers, tasks or calls
+  /// aborts. Call it at most once.
+  Partitions create_partitions(bool are_separate);
 
   /// Steps the wall clock to the true time plus `offset`.
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
@@ -100,12 +107,19 @@ class SimulatedExecutor final : public Executor {
   }
 
  private:
+  class Partition;
+
   template <typename T>
   static Task<> store_result(Task<T> task, std::optional<T>& result) {
     result.emplace(co_await task);
   }
   static Task<bool> return_true_after(Task<> task);
 
+  bool can_access(const Executor& partition) const;
+  /// Returns a callback that runs `callback` as code of `partition`, or of none if that is null.
+  Callback bind_partition(const Executor* partition, Callback callback);
+  void post_to_partition(const Executor& partition, Callback callback);
+  TimerId add_timer(const Executor* partition, TimePoint deadline, Callback callback);
   void schedule_wakeup();
   void run_callbacks();
 
@@ -122,6 +136,10 @@ class SimulatedExecutor final : public Executor {
   std::optional<TimerId> wakeup_;
   std::deque<Callback> ready_;
   std::map<TimerId, Callback> timers_;
+  std::unique_ptr<Executor> server_;
+  std::unique_ptr<Executor> control_;
+  const Executor* running_partition_ = nullptr;
+  std::map<const Executor*, TimePoint> last_arrivals_;  ///< Of the posts between partitions.
 };
 
 }  // namespace mayfly

@@ -14,11 +14,12 @@
 #include "metadata/locks/lock_queues.h"
 #include "replication/requests/request_coalescer.h"
 #include "replication/requests/shard_client.h"
-#include "replication/space/space_ledger.h"
+#include "replication/space/local_space.h"
 
 namespace mayfly {
 
 class BlockCache;
+class ImportSource;
 class Prefetcher;
 struct Importer;
 
@@ -31,14 +32,15 @@ struct Client {
   ShardClient& shards;
   FileCache& cache;
   BlockCache& blocks;
-  SpaceLedger& ledger;
+  LocalSpace& space;
   LocalityOptions locality;
   TransferMemory memory{node.membership, node.budget.client_bytes};
   RequestCoalescer coalescer{node};
-  ClientMemory client_memory{node, ledger};
+  ClientMemory client_memory{node, space};
   ListingCache listings{node, client_memory};
   AttributeReadahead attribute_readahead{*this};
-  const Importer* importer = nullptr;  ///< Is set, with its source, before any import begins.
+  const Importer* importer = nullptr;  ///< Is set, with `import_source`, before any import begins.
+  ImportSource* import_source = nullptr;
   ArrivedChunks arrived_chunks;
   ImportPrefetcher import_prefetcher;
   Prefetcher* prefetcher = nullptr;       ///< Is set before the first operation.

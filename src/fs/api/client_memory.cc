@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replication/space/space_ledger.h"
+#include "replication/space/local_space.h"
+#include "replication/space/space.h"
 
 namespace mayfly {
 namespace {
@@ -40,8 +41,8 @@ void ClientCharge::Releaser::operator()(ClientMemory* memory) const {
   memory->replace_bytes(bytes, 0);
 }
 
-ClientMemory::ClientMemory(const NodeContext& context, const SpaceLedger& ledger)
-    : context_(context), ledger_(ledger) {}
+ClientMemory::ClientMemory(const NodeContext& context, LocalSpace& space)
+    : context_(context), space_(space) {}
 
 bool ClientMemory::has_space(uint64_t bytes) const {
   const uint64_t store_bytes = context_.budget.store_bytes;
@@ -50,14 +51,14 @@ bool ClientMemory::has_space(uint64_t bytes) const {
       std::max(kBaseBytes, admitted_bytes_) + store_bytes / kGuaranteeDivisor) {
     return true;
   }
-  return ledger_.has_application_space({bytes, bytes});
+  return space_.has_application_space({bytes, bytes});
 }
 
 bool ClientMemory::has_spare_space(uint64_t bytes) const {
   if (used_bytes_ + bytes <= kBaseBytes) return true;
   const uint64_t spare_bytes = context_.budget.store_bytes / kSpareDivisor;
   return used_bytes_ + bytes <= kBaseBytes + spare_bytes &&
-         ledger_.has_application_space({spare_bytes, spare_bytes});
+         fits_in({spare_bytes, spare_bytes}, space_.get_estimate().free);
 }
 
 Result<ClientCharge> ClientMemory::try_charge(uint64_t bytes, int error_code,
@@ -83,8 +84,8 @@ void ClientMemory::replace_bytes(uint64_t old_bytes, uint64_t new_bytes) {
   const int64_t old_charge = get_store_charge(used_bytes_);
   used_bytes_ += new_bytes - old_bytes;
   const int64_t delta_bytes = get_store_charge(used_bytes_) - old_charge;
-  if (delta_bytes != 0) context_.store.charge_metadata(delta_bytes);
-  if (used_bytes_ < admitted_bytes_ || (delta_bytes > 0 && ledger_.has_application_space({1, 1}))) {
+  if (delta_bytes != 0) space_.charge_metadata(delta_bytes);
+  if (used_bytes_ < admitted_bytes_ || (delta_bytes > 0 && space_.has_application_space({1, 1}))) {
     admitted_bytes_ = used_bytes_;
   }
 }

@@ -10,7 +10,7 @@
 namespace mayfly {
 
 class ClientMemory;
-class SpaceLedger;
+class LocalSpace;
 struct NodeContext;
 
 /// An amount of `ClientMemory`. Change and destroy it on the executor.
@@ -40,7 +40,7 @@ class ClientCharge {
 /// within `--memory`. Methods run on the executor.
 class ClientMemory {
  public:
-  ClientMemory(const NodeContext& context, const SpaceLedger& ledger);
+  ClientMemory(const NodeContext& context, LocalSpace& space);
 
   /// Returns whether clients may hold `bytes` more. They get up to half of the RAM tier while the
   /// store has free space, and a small further part of it in a full store.
@@ -63,7 +63,7 @@ class ClientMemory {
   void replace_bytes(uint64_t old_bytes, uint64_t new_bytes);
 
   const NodeContext& context_;
-  const SpaceLedger& ledger_;
+  LocalSpace& space_;
   uint64_t used_bytes_ = 0;
   uint64_t admitted_bytes_ = 0;  ///< The part of `used_bytes_` for which the store had space.
   TimePoint next_log_time_;

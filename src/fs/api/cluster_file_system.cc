@@ -401,7 +401,7 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<FileSystemUsage>> get_usage() override {
-    std::ignore = co_await client_.ledger.sample_application_space();
+    std::ignore = co_await client_.space.sample_application_space();
     co_return estimate_usage(client_);
   }
 

@@ -102,7 +102,7 @@ bool BlockCache::prefetch_range(const Reader& reader, ByteRange range, bool is_s
       while (end < limit && end % kMaxIoSize != 0 && !table_.contains(reader.get_key(end)))
         end += kBlockSize;
       end = std::min(end, limit);
-      auto memory = reserve_readahead_memory(reader.client.node, end - offset);
+      auto memory = reserve_readahead_memory(reader.client, end - offset);
       if (!memory) break;
       fetch = start_fetch(reader, offset, end, std::move(memory));
       fetch->is_for_table = !is_streamed;
@@ -310,7 +310,7 @@ BlockCache::ReadaheadWindow BlockCache::start_readahead(const Reader& reader, ui
       // A piece that crossed a multiple of 1 MiB would need two disk reads.
       const uint64_t end =
           reader.round_up(offset + std::min(piece_length, kMaxIoSize - offset % kMaxIoSize));
-      auto memory = reserve_readahead_memory(reader.client.node, end - offset);
+      auto memory = reserve_readahead_memory(reader.client, end - offset);
       if (!memory) break;
       fetch = start_fetch(reader, offset, end, std::move(memory));
     }
@@ -322,15 +322,15 @@ BlockCache::ReadaheadWindow BlockCache::start_readahead(const Reader& reader, ui
   return window;
 }
 
-std::optional<BlockCache::ReadaheadMemory> BlockCache::reserve_readahead_memory(
-    const NodeContext& node, uint64_t length) {
+std::optional<BlockCache::ReadaheadMemory> BlockCache::reserve_readahead_memory(Client& client,
+                                                                                uint64_t length) {
   while (true) {
     if (auto credit = readahead_pool_.try_acquire(length)) return {{*std::move(credit)}};
-    if (auto loan = node.store.try_lend_memory(LoanPurpose::kReadahead, length)) {
+    if (auto loan = client.space.try_lend_memory(length)) {
       return {{*std::move(loan), /*is_loan=*/true}};
     }
     if (idle_fetches_.empty() ||
-        node.executor.get_time() < idle_fetches_.front().idle_since + kReadaheadRetention) {
+        client.node.executor.get_time() < idle_fetches_.front().idle_since + kReadaheadRetention) {
       return std::nullopt;
     }
     remove_fetch(idle_fetches_.front());

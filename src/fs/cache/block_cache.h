@@ -59,7 +59,7 @@ class BlockCache {
     return history_.continues_run(file, offset);
   }
 
-  std::optional<ReadaheadMemory> reserve_readahead_memory(const NodeContext& node, uint64_t length);
+  std::optional<ReadaheadMemory> reserve_readahead_memory(Client& client, uint64_t length);
 
  private:
   /// A request for whole blocks. It is linked while it is idle: its result is unread, and it lies

@@ -15,7 +15,7 @@ constexpr Duration kFastPollingInterval = 50ms;
 constexpr Duration kSlowPollingInterval = 500ms;
 
 uint64_t get_free_bytes(const Client& client) {
-  const Space free = client.ledger.get_unused_space();
+  const Space free = client.space.get_unused_space();
   return std::min(free.total_bytes, free.metadata_bytes);
 }
 
@@ -23,18 +23,17 @@ uint64_t get_free_bytes(const Client& client) {
 
 Task<> lend_cache_memory(Client& client) {
   const uint64_t cache_bytes = client.node.budget.block_cache_bytes;
-  Store& store = client.node.store;
   while (true) {
     while (get_free_bytes(client) >= kLendingThreshold * cache_bytes) {
       const bool is_near = get_free_bytes(client) < kFastPollingThreshold * cache_bytes;
       co_await sleep_for(is_near ? kFastPollingInterval : kSlowPollingInterval);
     }
-    store.set_borrowed_memory(co_await client.blocks.suspend_table());
+    client.space.set_borrowed_memory(co_await client.blocks.suspend_table());
     while (get_free_bytes(client) < kReturnThreshold * cache_bytes) {
       co_await sleep_for(kSlowPollingInterval);
     }
-    store.set_borrowed_memory(0);
-    co_await store.wait_for_memory();
+    client.space.set_borrowed_memory(0);
+    co_await client.space.wait_for_memory();
     client.blocks.resume_table();
   }
 }

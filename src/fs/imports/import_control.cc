@@ -3,6 +3,7 @@
 #include "fs/imports/import_waits.h"
 #include "fs/namespace/directory_changes.h"
 #include "metadata/imports/importer.h"
+#include "metadata/imports/partition_source.h"
 
 namespace mayfly {
 namespace {
@@ -25,7 +26,8 @@ Task<Result<RestoreEntry::Reply>> send_restoration(Client& client, const Restore
 }  // namespace
 
 void ImportControl::set_source(ImportSource& source) {
-  importer_.source = &source;
+  importer_.source = create_partition_source(source, client_.node.executor);
+  client_.import_source = &source;
   client_.importer = &importer_;
 }
 

@@ -24,8 +24,8 @@ class ImportControl {
  public:
   ImportControl(Client& client, Importer& importer) : client_(client), importer_(importer) {}
 
-  /// Every node needs a source before the first import begins. It must outlive the executor's
-  /// tasks.
+  /// Every node needs a source before the first import begins. It runs on the client partition, and
+  /// must outlive its tasks. Call this on the control partition.
   void set_source(ImportSource& source);
 
   /// Fails with kConflict until applications may use the directory.

@@ -1,7 +1,7 @@
 #include "fs/imports/import_waits.h"
 
 #include "base/planted_bug.h"
-#include "metadata/imports/importer.h"
+#include "metadata/imports/import_source.h"
 
 namespace mayfly {
 namespace {
@@ -76,7 +76,7 @@ Task<Status> overlay_source(Client& client, const SourceFile& source, FileRange 
     co_return {};
   };
   const Status status = co_await run_detached(
-      client.importer->source->read_unstored_range(source, range.begin, range.end, on_blocks),
+      client.import_source->read_unstored_range(source, range.begin, range.end, on_blocks),
       client.shards.make_deadline(timeout));
   if (!status) co_return Error{EIO, status.get_error().to_string()};
   append_blocks(*merged, slice_blocks(blocks, range.end, kMaxFileSize));

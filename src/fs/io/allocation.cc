@@ -12,7 +12,7 @@ Status check_allocation(const Allocation& allocation) {
 }
 
 FileSystemUsage estimate_usage(const Client& client) {
-  const GetApplicationSpace::Reply sample = client.ledger.get_last_sample();
+  const GetApplicationSpace::Reply sample = client.space.get_last_sample();
   // Retired nodes take the copies for which there is no storage member.
   const uint64_t node_count =
       std::max(client.node.get_view().get_storage_member_count(), kMinMemberCount);
@@ -22,7 +22,7 @@ FileSystemUsage estimate_usage(const Client& client) {
 Task<Status> check_space(Client& client, FileState& file, const Allocation& allocation,
                          RequestScope scope) {
   if (allocation.is_hole) co_return {};
-  const bool is_sample_current = (co_await client.ledger.sample_application_space()).is_ok();
+  const bool is_sample_current = (co_await client.space.sample_application_space()).is_ok();
   const FileSystemUsage usage = estimate_usage(client);
   // Whatever lies within the size is assumed to be stored.
   const auto count_missing_bytes = [&] {

@@ -16,8 +16,8 @@ constexpr uint64_t kSurplusDivisor = 48;
 /// Several files grow at once, so one takes only this part of the remaining surplus at a time.
 constexpr uint64_t kStepDivisor = 4;
 
-uint64_t get_remaining_surplus(const Store& store) {
-  const StoreUsage usage = store.get_usage();
+uint64_t get_remaining_surplus(LocalSpace& space) {
+  const StoreUsage& usage = space.get_estimate().usage;
   const uint64_t limit = usage.backup_data_bytes + usage.capacity.total_bytes / kSurplusDivisor;
   return limit - std::min(limit, usage.primary_data_bytes);
 }
@@ -81,7 +81,7 @@ std::optional<LocalRange> plan_local_range(const Client& client, const FileState
     const ShardId shard = ChunkMap{layout, file.get_id(), local_range}.find_piece(*offset).shard;
     return is_primary_here(client, shard);
   };
-  const uint64_t surplus = get_remaining_surplus(client.node.store);
+  const uint64_t surplus = get_remaining_surplus(client.space);
   if (surplus == 0 || (!file.inode.local_range && is_on_this_node(std::nullopt)))
     return std::nullopt;
 
@@ -108,7 +108,7 @@ std::optional<LocalRange> predict_local_range(Client& client, FileId directory, 
   if (pattern.file_count < kMinPatternFileCount || !client.locality.places_locally)
     return std::nullopt;
   const Layout& layout = client.node.layout;
-  const uint64_t surplus = get_remaining_surplus(client.node.store);
+  const uint64_t surplus = get_remaining_surplus(client.space);
   const uint64_t chunk_count =
       divide_rounding_up(std::min(pattern.size, surplus / kStepDivisor), layout.chunk_size);
   const LocalRange range = make_local_range(

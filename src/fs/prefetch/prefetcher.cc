@@ -193,7 +193,7 @@ Task<Result<FileRef>> Prefetcher::fetch_with_lookup(const Prediction& prediction
     });
   }
   const auto memory =
-      client_.blocks.reserve_readahead_memory(client_.node, count_range_bytes(item.ranges));
+      client_.blocks.reserve_readahead_memory(client_, count_range_bytes(item.ranges));
   if (!memory) item.ranges.clear();
   PendingLookup& pending = pending_lookups_[prediction.key];
   pending.ranges.assign(item.ranges.begin(), item.ranges.end());

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <memory>
 
 #include "base/credit_pool.h"
 #include "metadata/protocol/import_messages.h"
@@ -8,16 +10,16 @@
 
 namespace mayfly {
 
-/// What the imports of all shards of one node share. Use it on the executor.
+/// What the imports of all shards of one node share. It belongs to the server partition.
 struct Importer {
   explicit Importer(const NodeContext& context);
 
   Result<ImportSource*> get_source() const {
     if (source == nullptr) return Error{EIO, "the node has no import source"};
-    return source;
+    return source.get();
   }
 
-  ImportSource* source = nullptr;
+  std::unique_ptr<ImportSource> source;
 
   /// Limits the requests that the node, or one demanded listing, has in flight. It grows with the
   /// node count, so that one directory or one file can keep all nodes busy.
@@ -30,7 +32,8 @@ struct Importer {
   /// application is queued behind others, and its source is not unreachable.
   uint64_t progress_count = 0;
 
-  size_t active_queue_count = 0;  ///< The shards' queues of background work that are not empty.
+  /// The shards' queues of background work that are not empty. The client partition reads it too.
+  std::atomic<size_t> active_queue_count = 0;
 
   bool has_refused_last_chunk = false;  ///< For lack of space.
 

@@ -50,6 +50,9 @@ class ShardClient {
  public:
   explicit ShardClient(const NodeContext& context);
 
+  /// Returns the partition on which all other methods run.
+  Executor& get_executor() const { return context_.executor; }
+
   Deadline make_deadline(Duration timeout) { return {clock_, timeout}; }
 
   uint64_t get_next_serial() const { return next_serial_; }

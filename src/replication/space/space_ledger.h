@@ -65,6 +65,8 @@ class SpaceLedger {
 
   /// Returns the part of that limit that holds nothing yet. Some of it may be promised.
   Space get_unused_space() const;
+  /// As above, without what is promised.
+  Space get_free_space() const;
 
   /// Returns the limit and the unused space of this node or, if it is retired or its disk has
   /// failed or filled, of another node with copies, preferably a healthy one. Fails if that does
@@ -106,7 +108,6 @@ class SpaceLedger {
   void update_max_capacity();
   bool is_merging() const;
   GetApplicationSpace::Reply measure_application_space() const;
-  Space get_free_space() const;
   bool has_space(Space amount, bool is_overwrite) const;
   void extend_grant(Account& account, Space amount);
   GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);

@@ -26,6 +26,13 @@ bool EntryQueue::push_entry(ExecutorEntry entry) {
   return !std::exchange(has_owner_, true);
 }
 
+bool EntryQueue::push_for_owner(ExecutorEntry entry) {
+  const std::lock_guard lock(mutex_);
+  entries_.push_back(std::move(entry));
+  update_size();
+  return has_owner_;
+}
+
 bool EntryQueue::try_acquire() {
   const std::lock_guard lock(mutex_);
   return !std::exchange(has_owner_, true);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "runtime/executor/spinning_mutex.h"
+#include "base/spinning_mutex.h"
 
 namespace mayfly {
 
@@ -33,6 +33,8 @@ struct ExecutorEntry {
   Callback callback;
   IoThread* origin = nullptr;  ///< Runs the entry's unlocked callbacks.
   EntryWaiter* waiter = nullptr;
+  /// Another partition has posted it. `origin` then serves only a home thread.
+  bool is_from_partition = false;
 };
 
 /// Decides which thread *owns* an executor, and queues the entries of the others. Thread-safe.
@@ -46,6 +48,10 @@ class EntryQueue {
 
   /// Queues `entry`. Returns true if there was no owner: the caller is then the owner.
   bool push_entry(ExecutorEntry entry);
+
+  /// Queues `entry`. Returns false if there is no owner: the caller must then have a thread call
+  /// `try_acquire`.
+  bool push_for_owner(ExecutorEntry entry);
 
   /// Returns whether the caller has become the owner.
   bool try_acquire();

@@ -10,7 +10,7 @@
 #include "base/executor.h"
 #include "base/file_descriptor.h"
 #include "base/result.h"
-#include "runtime/executor/spinning_mutex.h"
+#include "base/spinning_mutex.h"
 
 namespace mayfly {
 

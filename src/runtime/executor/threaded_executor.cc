@@ -8,14 +8,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/executor/unlocked_queue.h"
+
 namespace mayfly {
 namespace {
 
 // Unlike CLOCK_MONOTONIC it advances while the machine is suspended, so a lease expires then too.
 constexpr clockid_t kClock = CLOCK_BOOTTIME;
-
-/// How long an I/O thread runs unlocked callbacks before its descriptors get a turn.
-constexpr Duration kTimeSlice = 500us;
 
 /// How long a thread runs other threads' entries before it returns to its own work.
 constexpr Duration kOwnershipSlice = 50us;
@@ -29,51 +28,12 @@ constexpr Duration kHomeIdleDuration = 200us;
 constexpr Duration kMaxHomeStepDuration = 2ms;
 constexpr Duration kHomeBackoff = 50ms;
 
-/// The executor that the calling thread owns.
+/// The executor whose entry the calling thread runs.
+thread_local ThreadedExecutor* owned_executor = nullptr;
+/// The partition whose code it runs: that executor, or one that it has locked.
 thread_local ThreadedExecutor* current_executor = nullptr;
-/// The executor to which the calling I/O thread belongs.
+/// The client partition to which the calling I/O thread belongs.
 thread_local ThreadedExecutor* io_thread_executor = nullptr;
-
-/// The callbacks that one thread runs after leaving an executor.
-class UnlockedQueue {
- public:
-  /// `count` includes each callback until it has run and is destroyed.
-  void push_callbacks(std::vector<Callback>& callbacks, std::atomic<size_t>& count) {
-    for (Callback& callback : callbacks) entries_.push_back({std::move(callback), &count});
-    callbacks.clear();
-  }
-
-  /// A nested call returns at once and leaves the new entries to the outer one.
-  void run_callbacks() {
-    if (entries_.empty() || std::exchange(is_running_, true)) return;
-    IoThread* const thread = IoThread::get_current();
-    const auto slice_end = std::chrono::steady_clock::now() + kTimeSlice;
-    do {
-      Entry entry = std::move(entries_.front());
-      entries_.pop_front();
-      std::exchange(entry.callback, nullptr)();
-      --*entry.count;
-    } while (!entries_.empty() && (!thread || std::chrono::steady_clock::now() < slice_end));
-    is_running_ = false;
-    if (entries_.empty() || std::exchange(is_continuation_posted_, true)) return;
-    thread->post([this] {
-      is_continuation_posted_ = false;
-      run_callbacks();
-    });
-  }
-
- private:
-  struct Entry {
-    Callback callback;
-    std::atomic<size_t>* count;
-  };
-
-  std::deque<Entry> entries_;
-  bool is_running_ = false;
-  bool is_continuation_posted_ = false;
-};
-
-thread_local UnlockedQueue unlocked_queue;
 
 }  // namespace
 
@@ -81,7 +41,7 @@ Result<std::unique_ptr<ThreadedExecutor>> ThreadedExecutor::create(const Executo
   MAYFLY_CHECK(options.thread_count > 0);
   // ThreadSanitizer cannot see how spdlog guards its lazy initialization, so do that first.
   spdlog::default_logger_raw();
-  std::unique_ptr<ThreadedExecutor> executor(new ThreadedExecutor());
+  std::unique_ptr<ThreadedExecutor> executor(new ThreadedExecutor(nullptr));
   const auto create_thread = [&](Duration poll_duration) {
     return IoThread::create(poll_duration, options.allocation_cache_bytes);
   };
@@ -94,20 +54,38 @@ Result<std::unique_ptr<ThreadedExecutor>> ThreadedExecutor::create(const Executo
   }
   for (const auto& thread : executor->threads_)
     thread->post([owner = executor.get()] { io_thread_executor = owner; });
-  if (options.has_home_thread) {
-    ASSIGN_OR_RETURN(executor->home_thread_, create_thread(0us));
+  if (options.is_partitioned) {
+    executor->server_.reset(new ThreadedExecutor(executor.get()));
+    executor->control_.reset(new ThreadedExecutor(executor.get()));
   }
-  RETURN_IF_ERROR(executor->create_system_timer());
+  for (ThreadedExecutor* partition : executor->list_partitions()) {
+    if (options.has_home_thread && !partition->is_control()) {
+      ASSIGN_OR_RETURN(partition->home_thread_, create_thread(0us));
+    }
+    RETURN_IF_ERROR(partition->create_system_timer());
+  }
   return executor;
 }
 
-ThreadedExecutor::ThreadedExecutor() {
+ThreadedExecutor::ThreadedExecutor(ThreadedExecutor* client) : client_(client ? *client : *this) {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   random_.seed(seed);
 }
 
-ThreadedExecutor::~ThreadedExecutor() { stop(); }
+ThreadedExecutor::~ThreadedExecutor() {
+  if (&client_ == this) stop();
+}
+
+Partitions ThreadedExecutor::get_partitions() {
+  if (!is_partitioned()) return {*this, *this, *this};
+  return {*this, *server_, *control_};
+}
+
+absl::InlinedVector<ThreadedExecutor*, 3> ThreadedExecutor::list_partitions() const {
+  if (!is_partitioned()) return {&client_};
+  return {&client_, client_.server_.get(), client_.control_.get()};
+}
 
 TimePoint ThreadedExecutor::get_time() const {
   timespec time{};
@@ -120,35 +98,72 @@ int64_t ThreadedExecutor::get_wall_time_ns() const {
 }
 
 void ThreadedExecutor::post(Callback callback) {
-  if (current_executor == this) {
-    if (!is_stopped_) ready_callbacks_.push_back(std::move(callback));
-    return;
+  if (current_executor != nullptr) {
+    MAYFLY_CHECK(&current_executor->client_ == &client_);
+    if (current_executor->is_stopped_) return;
+    if (current_executor != this && !current_executor->is_control())
+      return post_from_partition(std::move(callback));
+    return ready_callbacks_.push_back(std::move(callback));
   }
-  MAYFLY_CHECK(current_executor == nullptr);
-  if (io_thread_executor != this || entries_.get_size() >= kMaxQueuedEntryCount) {
+  if (io_thread_executor != &client_ || entries_.get_size() >= kMaxQueuedEntryCount) {
     EntryWaiter waiter;
     if (entries_.push_entry({.callback = std::move(callback), .waiter = &waiter}) ||
         waiter.wait_for_outcome() == EntryWaiter::Outcome::kOwner) {
       run_entries();
     }
-    unlocked_queue.push_callbacks(waiter.unlocked_callbacks, unlocked_callback_count_);
+    UnlockedQueue::get_current().push_callbacks(waiter.unlocked_callbacks,
+                                                unlocked_callback_count_);
   } else if (entries_.push_entry({std::move(callback), IoThread::get_current()})) {
     run_entries();
   } else {
     return request_home_thread();
   }
-  unlocked_queue.run_callbacks();
+  UnlockedQueue::get_current().run_callbacks();
+}
+
+// An idle partition is run by the posting thread, once that has left its own. So a request to this
+// node wakes no thread, as with one partition.
+void ThreadedExecutor::post_from_partition(Callback callback) {
+  IoThread* const origin = owned_executor->entry_origin_;
+  if (entries_.push_for_owner({.callback = std::move(callback),
+                               .origin = origin ? origin : &client_.get_thread(0),
+                               .is_from_partition = true})) {
+    request_home_thread();
+  } else {
+    current_executor->post_unlocked([this] { run_ownerless_entries(); });
+  }
+}
+
+void ThreadedExecutor::run_ownerless_entries() {
+  if (entries_.try_acquire()) run_entries();
+  UnlockedQueue::get_current().run_callbacks();
 }
 
 bool ThreadedExecutor::run_callback(Callback callback) {
   MAYFLY_CHECK(current_executor == nullptr);
-  entries_.acquire();
-  run_batch();
-  const bool is_running = !is_stopped_;
-  run_entry({std::move(callback), IoThread::get_current()});
-  release_ownership(/*may_refuse=*/false);
-  unlocked_queue.run_callbacks();
+  ThreadedExecutor& control = control_ ? *control_ : *this;
+  control.entries_.acquire();
+  control.run_batch();
+  const bool is_running = !control.is_stopped_;
+  control.run_entry({std::move(callback), IoThread::get_current()});
+  control.release_ownership(/*may_refuse=*/false);
+  UnlockedQueue::get_current().run_callbacks();
   return is_running;
+}
+
+void ThreadedExecutor::run_locked(absl::FunctionRef<void()> function) {
+  if (is_accessible()) return function();
+  MAYFLY_CHECK(current_executor == &client_ && this == client_.server_.get());
+  const std::lock_guard lock(state_mutex_);
+  current_executor = this;
+  function();
+  run_ready_callbacks();
+  current_executor = &client_;
+}
+
+bool ThreadedExecutor::is_accessible() const {
+  return current_executor == this || !is_partitioned() ||
+         owned_executor == client_.control_.get() || (current_executor == nullptr && is_stopped_);
 }
 
 void ThreadedExecutor::run_entries() {
@@ -167,32 +182,52 @@ void ThreadedExecutor::run_batch() {
 }
 
 void ThreadedExecutor::run_entry(ExecutorEntry entry) {
-  current_executor = this;
+  enter_partition(entry.origin);
   if (!is_stopped_) std::exchange(entry.callback, nullptr)();
   entry.callback = nullptr;
-  run_ready_callbacks();
-  current_executor = nullptr;
-  unlocked_callback_count_ += unlocked_callbacks_.size();
+  run_all_ready_callbacks();
+  if (!unlocked_callbacks_.empty()) unlocked_callback_count_ += unlocked_callbacks_.size();
+  leave_partition();
+  IoThread* const thread = IoThread::get_current();
+  const bool is_home_thread = home_thread_ && thread == home_thread_.get();
   if (entry.waiter != nullptr) {
     entry.waiter->unlocked_callbacks = std::exchange(unlocked_callbacks_, {});
     entry.waiter->set_outcome(EntryWaiter::Outcome::kExecuted);
-  } else if (entry.origin == IoThread::get_current()) {
-    unlocked_queue.push_callbacks(unlocked_callbacks_, unlocked_callback_count_);
+  } else if (entry.origin == thread || (entry.is_from_partition && !is_home_thread)) {
+    UnlockedQueue::get_current().push_callbacks(unlocked_callbacks_, unlocked_callback_count_);
   } else if (!unlocked_callbacks_.empty()) {
     entry.origin->post([this, callbacks = std::exchange(unlocked_callbacks_, {})]() mutable {
-      unlocked_queue.push_callbacks(callbacks, unlocked_callback_count_);
-      unlocked_queue.run_callbacks();
+      UnlockedQueue::get_current().push_callbacks(callbacks, unlocked_callback_count_);
+      UnlockedQueue::get_current().run_callbacks();
     });
+  }
+}
+
+void ThreadedExecutor::enter_partition(IoThread* origin) {
+  if (is_control()) {
+    client_.state_mutex_.lock();
+    client_.server_->state_mutex_.lock();
+  } else if (is_partitioned()) {
+    state_mutex_.lock();
+  }
+  owned_executor = current_executor = this;
+  entry_origin_ = origin;
+}
+
+void ThreadedExecutor::leave_partition() {
+  owned_executor = current_executor = nullptr;
+  if (is_control()) {
+    client_.server_->state_mutex_.unlock();
+    client_.state_mutex_.unlock();
+  } else if (is_partitioned()) {
+    state_mutex_.unlock();
   }
 }
 
 bool ThreadedExecutor::release_ownership(bool may_refuse) {
   const EntryQueue::Release release = entries_.release(may_refuse);
   if (release == EntryQueue::Release::kAbandoned) {
-    get_thread(0).post([this] {
-      if (entries_.try_acquire()) run_entries();
-      unlocked_queue.run_callbacks();
-    });
+    client_.get_thread(0).post([this] { run_ownerless_entries(); });
   }
   return release != EntryQueue::Release::kRefused;
 }
@@ -231,14 +266,33 @@ void ThreadedExecutor::run_ready_callbacks() {
   }
 }
 
+void ThreadedExecutor::run_all_ready_callbacks() {
+  if (!is_control()) return run_ready_callbacks();
+  // The control partition comes first: it notifies the others of a change before they run.
+  for (bool has_run = true; std::exchange(has_run, false);) {
+    for (ThreadedExecutor* partition : {this, client_.server_.get(), &client_}) {
+      has_run |= !partition->ready_callbacks_.empty();
+      current_executor = partition;
+      partition->run_ready_callbacks();
+    }
+  }
+  current_executor = this;
+}
+
+// Any partition may call it on any other, as the transport does.
 void ThreadedExecutor::post_unlocked(Callback callback) {
-  MAYFLY_CHECK(current_executor == this || is_stopped_);
-  if (!is_stopped_) unlocked_callbacks_.push_back(std::move(callback));
+  if (owned_executor == nullptr) {
+    MAYFLY_CHECK(is_stopped_);
+    return;
+  }
+  MAYFLY_CHECK(&owned_executor->client_ == &client_);
+  if (!owned_executor->is_stopped_)
+    owned_executor->unlocked_callbacks_.push_back(std::move(callback));
 }
 
 void ThreadedExecutor::post_bulk(Callback callback) {
-  if (threads_.size() == thread_count_) return post_unlocked(std::move(callback));
-  post_unlocked([&thread = get_bulk_thread(next_bulk_thread_++),
+  if (client_.threads_.size() == client_.thread_count_) return post_unlocked(std::move(callback));
+  post_unlocked([&thread = client_.get_bulk_thread(next_bulk_thread_++),
                  callback = std::move(callback)]() mutable { thread.post(std::move(callback)); });
 }
 
@@ -248,6 +302,7 @@ IoThread& ThreadedExecutor::get_bulk_thread(size_t index) const {
 }
 
 TimerId ThreadedExecutor::start_timer(TimePoint deadline, Callback callback) {
+  MAYFLY_CHECK(is_accessible());
   const TimerId timer{deadline, next_timer_sequence_++};
   if (is_stopped_) return timer;
   timers_.emplace(timer, std::move(callback));
@@ -256,6 +311,7 @@ TimerId ThreadedExecutor::start_timer(TimePoint deadline, Callback callback) {
 }
 
 void ThreadedExecutor::cancel_timer(TimerId timer) {
+  MAYFLY_CHECK(is_accessible());
   // The callback is destroyed after it has left the map, since its destructor may cancel timers.
   const auto node = timers_.extract(timer);
 }
@@ -269,8 +325,9 @@ Status ThreadedExecutor::create_system_timer() {
     post([this] { run_due_timers(); });
     return true;
   };
-  ASSIGN_OR_RETURN(system_timer_watch_,
-                   DescriptorWatch::create(get_thread(0), system_timer_.get(), handle_expiry));
+  ASSIGN_OR_RETURN(
+      system_timer_watch_,
+      DescriptorWatch::create(client_.get_thread(0), system_timer_.get(), handle_expiry));
   return {};
 }
 
@@ -278,7 +335,7 @@ void ThreadedExecutor::run_due_timers() {
   const TimePoint now = get_time();
   while (!timers_.empty() && timers_.begin()->first.deadline <= now) {
     timers_.extract(timers_.begin()).mapped()();
-    run_ready_callbacks();
+    run_all_ready_callbacks();
   }
   request_wakeup(timers_.empty() ? kNoDeadline : timers_.begin()->first.deadline);
 }
@@ -298,19 +355,27 @@ void ThreadedExecutor::arm_system_timer() {
 }
 
 void ThreadedExecutor::stop() {
-  MAYFLY_CHECK(current_executor == nullptr);
-  if (!run_callback([this] { is_stopped_ = true; })) return;
+  const auto partitions = list_partitions();
+  if (!run_callback([&] {
+        for (ThreadedExecutor* partition : partitions) partition->is_stopped_ = true;
+      })) {
+    return;
+  }
   // Unlocked callbacks refer to the frames of suspended tasks.
-  while (unlocked_callback_count_ > 0) std::this_thread::sleep_for(100us);
+  for (const ThreadedExecutor* partition : partitions) {
+    while (partition->unlocked_callback_count_ > 0) std::this_thread::sleep_for(100us);
+  }
   for (const auto& thread : threads_) thread->stop();
-  if (home_thread_) home_thread_->stop();
-  entries_.acquire();
-  run_batch();
-  current_executor = this;
-  std::exchange(timers_, {}).clear();
-  destroy_tasks();
-  current_executor = nullptr;
-  release_ownership(/*may_refuse=*/false);
+  for (ThreadedExecutor* partition : partitions) {
+    if (partition->home_thread_) partition->home_thread_->stop();
+    partition->entries_.acquire();
+    partition->run_batch();
+  }
+  partitions.back()->enter_partition(nullptr);
+  for (ThreadedExecutor* partition : partitions) std::exchange(partition->timers_, {}).clear();
+  for (ThreadedExecutor* partition : partitions) partition->destroy_tasks();
+  partitions.back()->leave_partition();
+  for (ThreadedExecutor* partition : partitions) partition->release_ownership(/*may_refuse=*/false);
 }
 
 }  // namespace mayfly

@@ -10,8 +10,9 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include "base/executor.h"
+#include "base/partitions.h"
 #include "runtime/executor/descriptor_watch.h"
 #include "runtime/executor/entry_queue.h"
 #include "runtime/executor/io_thread.h"
@@ -29,6 +30,9 @@ struct ExecutorOptions {
   /// state stays in one core's cache. See journal/executor-ownership.md.
   bool has_home_thread = false;
   size_t allocation_cache_bytes = 0;  ///< The capacity of each thread's `AllocationCache`.
+  /// Makes it the client partition of three that share the I/O threads. The server partition has a
+  /// home thread of its own. See journal/partitions.md.
+  bool is_partitioned = false;
 };
 
 /// The executor of a daemon. A thread that posts a callback becomes its *owner* and runs the
@@ -36,7 +40,8 @@ struct ExecutorOptions {
 /// owner, that runs the callback: an I/O thread then goes on with its descriptors, and any other
 /// thread waits. The unlocked callbacks always run on the posting thread.
 ///
-/// Code on one executor must reach another executor of the process through `post_unlocked`.
+/// Code on one executor must reach another through `post_unlocked`, unless both are `Partitions` of
+/// one node.
 /// To shut down: call `stop`, destroy the objects that use the executor, then the executor.
 class ThreadedExecutor final : public Executor {
  public:
@@ -52,14 +57,18 @@ class ThreadedExecutor final : public Executor {
   void post_bulk(Callback callback) override;
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
+  void run_locked(absl::FunctionRef<void()> function) override;
+  bool is_accessible() const override;
+
+  Partitions get_partitions();
 
   /// Thread-safe. `index` is taken modulo the thread count.
   IoThread& get_thread(size_t index) const { return *threads_[index % thread_count_]; }
   IoThread& get_bulk_thread(size_t index) const;
   size_t get_thread_count() const { return thread_count_; }
 
-  /// Runs `callback` on the executor and this thread, for example to construct protocol objects.
-  /// Returns false if the executor has stopped. Call it from outside every executor.
+  /// Runs `callback` on this thread with all partitions locked, for example to construct protocol
+  /// objects. Returns false if the executor has stopped. Call it from outside every executor.
   bool run_callback(Callback callback);
 
   /// Blocks until `task` completes. Returns ECANCELED if the executor stops first. Call it from
@@ -82,7 +91,16 @@ class ThreadedExecutor final : public Executor {
   void stop();
 
  private:
-  ThreadedExecutor();
+  /// `client` is null for the client partition itself.
+  explicit ThreadedExecutor(ThreadedExecutor* client);
+
+  bool is_partitioned() const { return client_.control_ != nullptr; }
+  bool is_control() const { return client_.control_.get() == this; }
+  /// Returns the client, server and control partitions, or only this executor.
+  absl::InlinedVector<ThreadedExecutor*, 3> list_partitions() const;
+
+  void post_from_partition(Callback callback);
+  void run_ownerless_entries();
 
   /// Destroying the coroutine abandons the promise, which makes its future ready.
   template <typename T>
@@ -94,7 +112,12 @@ class ThreadedExecutor final : public Executor {
   void run_entries();
   void run_batch();
   void run_entry(ExecutorEntry entry);
+  /// Makes the calling thread run this partition's code, with the locks that it needs.
+  void enter_partition(IoThread* origin);
+  void leave_partition();
   void run_ready_callbacks();
+  /// As `run_ready_callbacks`, and in the control partition also those of the others.
+  void run_all_ready_callbacks();
   /// Returns false if the caller is still the owner. See `EntryQueue::release`.
   bool release_ownership(bool may_refuse);
 
@@ -107,8 +130,13 @@ class ThreadedExecutor final : public Executor {
   void request_wakeup(TimePoint deadline);
   void arm_system_timer();
 
+  // Only the client partition sets this group.
   std::vector<std::unique_ptr<IoThread>> threads_;  ///< The bulk threads come last.
   size_t thread_count_ = 0;
+  std::unique_ptr<ThreadedExecutor> server_;
+  std::unique_ptr<ThreadedExecutor> control_;
+
+  ThreadedExecutor& client_;
   std::unique_ptr<IoThread> home_thread_;
   /// The earliest time of its next start, or `kNoDeadline` while it is requested or runs.
   std::atomic<TimePoint> home_start_time_;
@@ -116,12 +144,17 @@ class ThreadedExecutor final : public Executor {
   std::unique_ptr<DescriptorWatch> system_timer_watch_;
   std::mutex system_timer_mutex_;
   std::atomic<TimePoint> wakeup_time_ = kNoDeadline;  ///< No later than the earliest timer.
-  std::atomic<size_t> unlocked_callback_count_ = 0;   ///< Queued or running, on all threads.
+  alignas(64) std::atomic<size_t> unlocked_callback_count_ = 0;  ///< Queued or running, anywhere.
 
-  alignas(64) EntryQueue entries_;  ///< Its owner has the members below, and all protocol state.
-  alignas(64) bool is_stopped_ = false;
-  std::vector<ExecutorEntry> batch_;
+  alignas(64) EntryQueue entries_;  ///< Its owner has the following group of members.
+  alignas(64) std::vector<ExecutorEntry> batch_;
+  IoThread* entry_origin_ = nullptr;          ///< Of the running entry.
   std::vector<Callback> unlocked_callbacks_;  ///< Of the running entry.
+
+  /// Guards the members below and the protocol state, if there are several partitions. The owner
+  /// locks it for each entry. The order is client, then server; control locks both instead.
+  FairMutex state_mutex_;
+  bool is_stopped_ = false;
   std::deque<Callback> ready_callbacks_;
   absl::btree_map<TimerId, Callback> timers_;
   uint64_t next_timer_sequence_ = 1;

@@ -228,7 +228,7 @@ Result<bool> Connection::read_socket() {
 }
 
 Status Connection::parse_input(std::span<const std::byte> input) {
-  absl::InlinedVector<Frame, 1> frames;
+  FrameList frames;
   while (true) {
     input = parser_.consume(input);
     const FrameParser::State state = parser_.get_state();
@@ -248,11 +248,23 @@ Status Connection::parse_input(std::span<const std::byte> input) {
   }
   if (frames.empty()) return {};
   if (key_.channel != Channel::kControl) IoThread::record_request();
-  // One entry into the executor for all frames, so that their replies leave in one batch.
-  owner_.get_executor().post([self = shared_from_this(), frames = std::move(frames)]() mutable {
-    for (Frame& frame : frames) self->owner_.handle_frame(*self, std::move(frame));
-  });
+  deliver_frames(std::move(frames));
   return {};
+}
+
+// One entry into a partition for all its frames, so that their replies leave in one batch.
+void Connection::deliver_frames(FrameList frames) {
+  while (!frames.empty()) {
+    Executor& executor = owner_.route_frame(frames.front());
+    FrameList batch;
+    for (Frame& frame : std::exchange(frames, {})) {
+      const bool is_in_batch = batch.empty() || &owner_.route_frame(frame) == &executor;
+      (is_in_batch ? batch : frames).push_back(std::move(frame));
+    }
+    executor.post([self = shared_from_this(), batch = std::move(batch)]() mutable {
+      for (Frame& frame : batch) self->owner_.handle_frame(*self, std::move(frame));
+    });
+  }
 }
 
 Status Connection::request_admission() {

@@ -3,6 +3,8 @@
 #include <memory>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "runtime/tcp/frame_parser.h"
 #include "runtime/tcp/frame_writer.h"
 #include "runtime/tcp/handshake.h"
@@ -25,11 +27,12 @@ struct ConnectionKey {
 
 class Connection;
 
-/// What a connection needs from its transport. The `handle_` methods are called on the executor,
-/// the others on any thread.
+/// What a connection needs from its transport. `handle_frame` is called on the executor that
+/// `route_frame` returns, the other `handle_` methods on `get_executor`, the rest on any thread.
 class ConnectionOwner {
  public:
   virtual ThreadedExecutor& get_executor() const = 0;
+  virtual Executor& route_frame(const Frame& frame) const = 0;
   virtual const Secret& get_secret() const = 0;
   virtual const TcpTransportOptions& get_options() const = 0;
 
@@ -70,6 +73,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
 
  private:
+  using FrameList = absl::InlinedVector<Frame, 1>;
+
   /// Returns a callback that keeps the connection alive and closes it if `method` fails.
   Callback bind_method(Status (Connection::*method)());
   void close_on_error(const Status& status);
@@ -91,6 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Reads once and delivers the complete frames. Returns whether the socket may hold more.
   Result<bool> read_socket();
   Status parse_input(std::span<const std::byte> input);
+  void deliver_frames(FrameList frames);
   Status request_admission();
   Status resume_receiving(Credit credit);
   bool is_waiting_for_credit() const;

@@ -42,11 +42,14 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     });
   }
 
+  void set_router(Router router) override { router_ = std::move(router); }
+
   void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
     if (peer.value >= peers_.size()) return;
     const uint32_t index =
         flow % count_connections(channel) + ((flow & kBulkFlow) != 0 ? kFirstBulkIndex : 0);
     const ConnectionKey key{peer, channel, static_cast<uint8_t>(index)};
+    const std::lock_guard lock(mutex_);
     ConnectionPointer& connection = outgoing_[key];
     if (!connection) {
       connection = create_connection();
@@ -58,16 +61,19 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   }
 
   void send_reply(Origin origin, Frame frame) override {
+    const std::lock_guard lock(mutex_);
     const auto found = incoming_by_id_.find(origin.connection_id);
     if (found != incoming_by_id_.end()) found->second->send_frame(std::move(frame));
   }
 
   void disconnect_peer(NodeId peer) override {
+    const std::lock_guard lock(mutex_);
     close_peer_connections(outgoing_, peer);
     close_peer_connections(incoming_, peer);
   }
 
   void set_address(NodeId peer, const std::string& address) override {
+    const std::lock_guard lock(mutex_);
     if (peer.value >= peers_.size() || peers_[peer.value].address == address) return;
     peers_[peer.value] = {address};
     close_peer_connections(outgoing_, peer);
@@ -84,6 +90,9 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   };
 
   ThreadedExecutor& get_executor() const override { return executor_; }
+  Executor& route_frame(const Frame& frame) const override {
+    return router_ ? router_(frame) : executor_;
+  }
   const Secret& get_secret() const override { return secret_; }
   const TcpTransportOptions& get_options() const override { return options_; }
 
@@ -108,16 +117,20 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   }
 
   void add_incoming_connection(FileDescriptor socket) {
+    const std::lock_guard lock(mutex_);
     // Closing the oldest, not refusing the newest, keeps silent clients from excluding peers.
     if (unauthenticated_.size() >= options_.count_sockets() / 2 + kSpareHandshakeCount) {
       close_connection(std::move(unauthenticated_.extract(unauthenticated_.begin()).mapped()));
     }
     const ConnectionPointer connection = create_connection();
     unauthenticated_.emplace(connection->get_id(), connection);
+    // Another partition may reply to its first frame before `handle_authenticated` has run.
+    incoming_by_id_.emplace(connection->get_id(), connection.get());
     connection->start_incoming(std::move(socket));
   }
 
   void handle_authenticated(const ConnectionPointer& connection) override {
+    const std::lock_guard lock(mutex_);
     Peer& peer = peers_[connection->get_key().peer.value];
     peer.reconnect_delay = 0ns;
     peer.reconnect_time = {};
@@ -126,7 +139,6 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     if (auto previous = std::exchange(incoming_[connection->get_key()], connection)) {
       close_connection(std::move(previous));
     }
-    incoming_by_id_.emplace(connection->get_id(), connection.get());
   }
 
   void handle_frame(const Connection& connection, Frame frame) override {
@@ -134,9 +146,11 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   }
 
   void handle_closed(const Connection& connection) override {
+    const std::lock_guard lock(mutex_);
     if (connection.is_incoming()) {
-      unauthenticated_.erase(connection.get_id());
-      if (incoming_by_id_.erase(connection.get_id()) > 0) incoming_.erase(connection.get_key());
+      const uint64_t id = connection.get_id();
+      if (incoming_by_id_.erase(id) > 0 && unauthenticated_.erase(id) == 0)
+        incoming_.erase(connection.get_key());
       return;
     }
     const auto found = outgoing_.find(connection.get_key());
@@ -171,9 +185,11 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   CreditPool backfill_pool_;
   Acceptor acceptor_;
 
-  // These belong to the executor.
   Receiver receiver_;
+  Router router_;
   bool is_accepting_ = false;
+
+  alignas(64) SpinningMutex mutex_;  ///< Guards the members below between the partitions.
   uint64_t next_connection_id_ = 1;
   std::vector<Peer> peers_;
   ConnectionTable outgoing_;

@@ -27,7 +27,7 @@ Task<> TrafficMeter::run_sampling() {
     const TimePoint start_time = executor_.get_time();
     const EndpointTraffic start = endpoint_.get_traffic();
     co_await sleep_for(kSamplingInterval);
-    const EndpointTraffic& end = endpoint_.get_traffic();
+    const EndpointTraffic end = endpoint_.get_traffic();
     const double seconds = std::chrono::duration<double>(executor_.get_time() - start_time).count();
     if (is_bug_planted("echoes_count_as_load")) echo_bytes_ = 0;
     const auto subtract_echoes = [echo_bytes = std::exchange(echo_bytes_, 0)](uint64_t bytes) {

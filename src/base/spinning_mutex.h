@@ -35,4 +35,19 @@ class SpinningMutex {
   std::mutex mutex_;
 };
 
+/// A `SpinningMutex` whose owner cannot lock it again ahead of a thread that is already waiting.
+class FairMutex {
+ public:
+  void lock() {
+    const std::lock_guard next_owner(admission_mutex_);
+    mutex_.lock();
+  }
+
+  void unlock() { mutex_.unlock(); }
+
+ private:
+  SpinningMutex admission_mutex_;
+  SpinningMutex mutex_;
+};
+
 }  // namespace mayfly
