@@ -15,6 +15,7 @@ using testing::ElementsAre;
 class MockTransport : public Transport {
  public:
   MOCK_METHOD(void, set_receiver, (Receiver), (override));
+  MOCK_METHOD(void, set_router, (Router), (override));
   MOCK_METHOD(void, send_frame, (NodeId, Channel, uint32_t, Frame), (override));
   MOCK_METHOD(void, send_reply, (Origin, Frame), (override));
   MOCK_METHOD(void, disconnect_peer, (NodeId), (override));
