@@ -347,6 +347,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With unequal disks, a dead node's capacity still raised the admission limit](bugs/core-dead-peer-raises-limit.md)
 - [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
+- [Suspected: an append whose reply an eviction loses is repeated after a hole was punched over it](bugs/core-erased-append-without-reply-is-repeated.md)
 - [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
 - [`fallocate` on a retired node gives `ENOSPC` if it samples a node whose disk has filled](bugs/core-fallocate-samples-full-disk.md)
 - [`fallocate` on a retired node gave `ENOSPC` in a store with free space](bugs/core-fallocate-trusts-stale-sample.md)

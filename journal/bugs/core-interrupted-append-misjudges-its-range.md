@@ -13,5 +13,4 @@ State: fixed
 - **Test:** `AppendTest.PausedAppendIsNotRepeatedAfterAHoleWasPunchedOverIt` and
   `AppendTest.AppendThatIsOvertakenBeforeItsFirstPieceGetsANewRange`. Planted bugs `erased_append_repeated` and
   `unused_append_range_resumed`.
-- **Cost:** None. If the eviction also loses the reply to the first piece, a hole that is punched over the whole range
-  before the node returns still looks like an append that stored nothing.
+- **Cost:** None. An eviction [cannot lose the reply](core-erased-append-without-reply-is-repeated.md) to the first piece.

@@ -300,6 +300,36 @@ TEST(AppendTest, PausedAppendIsNotRepeatedAfterAHoleWasPunchedOverIt) {
   EXPECT_EQ(run_with_bug("erased_append_repeated", scenario), std::pair(0, hole + "1111"));
 }
 
+TEST(AppendTest, StoredAppendWithoutAReplyIsNotRepeatedAfterAHoleWasPunchedOverIt) {
+  const auto scenario = [](bool replaces_primary) {
+    SharedLog log;
+    log.cluster.filter_replies<WriteData>(kOtherShard.primary, FrameAction::kDrop);
+    const auto append = log.start_append();
+    log.cluster.pause_and_evict(kClient);
+    log.cluster.clear_filters();
+    log.append_on_observer().get();
+    log.cluster.observer
+        .call(&FileSystem::allocate_range, log.observer_handle,
+              {.offset = log.offset, .length = 4, .keeps_size = true, .erases_data = true})
+        .get();
+    if (replaces_primary) log.cluster.crash_and_evict(kOtherShard.primary);
+    log.cluster.run_for(kGracePeriod + 10s);
+    // Concurrent writes use new retry slots, which makes the primary erase finished results.
+    std::vector<Future<Empty>> writes;
+    for (uint64_t index = 0; index < 64; ++index)
+      writes.push_back(log.cluster.observer.write_file(log.observer_handle, log.offset + 4, "22"));
+    for (const auto& write : writes) write.get();
+    log.cluster.rejoin_node(kClient);
+    const int code = append.get_code();
+    return std::pair(code, log.read_records());
+  };
+  const std::string hole(4, '\0');
+  EXPECT_EQ(scenario(false), std::pair(0, hole + "22"));
+  EXPECT_EQ(scenario(true), std::pair(0, hole + "22"));
+  EXPECT_EQ(run_with_bug("retry_executes_again", [&] { return scenario(false); }),
+            std::pair(0, hole + "221111"));
+}
+
 TEST(AppendTest, AppendThatIsOvertakenBeforeItsFirstPieceGetsANewRange) {
   const auto scenario = [] {
     SharedLog log(2);
