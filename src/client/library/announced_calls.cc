@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 
 #include "client/library/mount_monitor.h"
+#include "client/library/parent_directory.h"
 #include "client/library/path_resolver.h"
 #include "client/library/transfer.h"
 #include "client/library/warm_up.h"
@@ -144,13 +145,20 @@ std::optional<int> try_announced_create(int directory, const char* path, int fla
   if ((flags & (O_CREAT | O_PATH | O_DIRECTORY)) != O_CREAT) return std::nullopt;
   const std::optional<SplitPath> split = split_store_path(directory, path);
   if (!split || !state.creates.admit_call()) return std::nullopt;
+  const std::optional<ResolvedParent> parent = resolve_parent(directory, split->parent);
   return run_operation([&] {
     const auto kind =
         (flags & O_EXCL) != 0 ? AnnouncedCall::Kind::kCreate : AnnouncedCall::Kind::kProbe;
     const bool is_announced = announce_call(*split->mount, {kind}, split->name) == 0;
     // With O_EXCL the call opens no existing file, such as a FIFO, on which it could block.
-    const int result =
-        is_announced ? call_kernel(SYS_openat, directory, path, flags | O_EXCL, mode) : kUseMount;
+    const auto create_file = [&](int start, const char* rest) {
+      return call_kernel(SYS_openat, start, rest, flags | O_EXCL, mode);
+    };
+    std::optional<int> created;
+    if (is_announced && parent)
+      created = use_parent(*parent, [&](int start) { return create_file(start, split->name); });
+    if (is_announced && !created) created = create_file(directory, path);
+    const int result = created.value_or(kUseMount);
     const std::optional<InodeIdentity> file =
         result >= 0 ? identify_descriptor(result) : std::nullopt;
     if (file && file->device == split->mount->device) return result;
@@ -164,7 +172,13 @@ std::optional<int> try_announced_create(int directory, const char* path, int fla
 std::optional<int> try_announced_unlink(int directory, const char* path) {
   const std::optional<SplitPath> split = split_store_path(directory, path);
   if (!split || !state.unlinks.admit_call()) return std::nullopt;
+  const std::optional<ResolvedParent> resolved = resolve_parent(directory, split->parent);
   return run_operation([&] {
+    const auto unlink_name = [&](int start) { return unlink_in_parent(*split, start); };
+    // After an error the path decides, since the kernel may take the cached directory for removed.
+    if (const std::optional<int> result =
+            resolved ? use_parent(*resolved, unlink_name) : std::nullopt)
+      return *result == -ENOENT || *result == -ESTALE ? kUseMount : *result;
     // Both steps must use one directory, whatever happens to its path.
     const FileDescriptor parent = open_parent(directory, split->parent);
     return parent ? unlink_in_parent(*split, parent.get()) : kUseMount;

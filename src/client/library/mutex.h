@@ -18,6 +18,10 @@ namespace mayfly::client {
 class SharedMutex {
  public:
   void lock() { acquire_lock(::pthread_rwlock_timedwrlock); }
+  bool try_lock() {
+    const timespec past_deadline = {};
+    return ::pthread_rwlock_timedwrlock(&lock_, &past_deadline) == 0;
+  }
   void unlock() { ::pthread_rwlock_unlock(&lock_); }
   void lock_shared() { acquire_lock(::pthread_rwlock_timedrdlock); }
   void unlock_shared() { ::pthread_rwlock_unlock(&lock_); }

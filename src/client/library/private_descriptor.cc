@@ -84,6 +84,19 @@ void PrivateDescriptor::close_inherited() {
   std::construct_at(&registry);
 }
 
+bool PrivateDescriptor::replace_file(FileDescriptor descriptor) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<InodeIdentity> identity = identify_descriptor(descriptor.get());
+  if (!identity) return false;
+  const int previous = get_verified_number();
+  const int number = previous >= 0 ? ::dup3(descriptor.get(), previous, O_CLOEXEC)
+                                   : ::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, kMinNumber);
+  if (number < 0) return false;
+  identity_ = *identity;
+  number_ = number;
+  return true;
+}
+
 int PrivateDescriptor::get_verified_number() {
   if (identify_descriptor(number_) != identity_) number_ = -1;
   return number_;

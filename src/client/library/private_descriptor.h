@@ -44,6 +44,9 @@ class PrivateDescriptor {
   /// Closes all of them, in the child of a fork.
   static void close_inherited();
 
+  /// Makes this refer to the file of `descriptor`. Returns false if no number is free.
+  bool replace_file(FileDescriptor descriptor);
+
   /// Returns `function(number)`, where the number is -1 if the application has closed it.
   template <typename Function>
   auto use_number(Function function) {

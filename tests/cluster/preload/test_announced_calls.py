@@ -63,6 +63,77 @@ def test_announced_create_needs_no_lookup(start_store):
     assert request_counts[1] <= request_counts[0] - 0.8 * file_count
 
 
+def test_unlink_of_an_unknown_name_needs_no_lookup(start_store):
+    store, names = start_store(), [str(index) for index in range(200)]
+    create_files(store.mounts[1] / name for name in names)
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        client.call(warm_up)
+        previous_count = count_served_requests(store)
+        client.call(unlink_files, names)
+        assert count_served_requests(store) - previous_count <= 1.3 * len(names)
+    assert os.listdir(store.mounts[1]) == []
+
+
+def count_read_calls(process_id):
+    with open(f"/proc/{process_id}/io") as counters:
+        return int(dict(line.split(": ") for line in counters)["syscr"])
+
+
+def test_depth_of_the_directory_costs_no_requests(start_store):
+    store, depth, file_count = start_store(), 60, 100
+    directory = store.mounts[0].joinpath(*["d"] * depth)
+    directory.mkdir(parents=True)
+    names = [f"{directory}/{index}" for index in range(file_count)]
+    daemon_id = store.get_node(0)["pid"]
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        for _ in range(5):
+            client.call(warm_up, str(directory))
+        for function in (create_files, unlink_files):
+            previous_count = count_read_calls(daemon_id)  # One for each FUSE request.
+            client.call(function, names)
+            assert count_read_calls(daemon_id) - previous_count < file_count * depth / 2
+
+
+def create_and_get_path(path):
+    with open_descriptor(path, CREATE_FLAGS) as descriptor:
+        return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_cached_directory_follows_each_change_of_its_path(client, directories, rank):
+    local, changed = directories[0], directories[rank]
+    (changed / "a/b").mkdir(parents=True)
+    for _ in range(5):
+        client.call(warm_up, f"{local}/a/b")
+    client.call(create_files, [f"{local}/a/b/old"])
+    (changed / "a").rename(changed / "moved")
+    (changed / "a/b").mkdir(parents=True)
+    client.call(create_files, [f"{local}/a/b/new"])
+    assert client.call(create_and_get_path, f"{local}/moved/b/x") == f"{local}/moved/b/x"
+    (changed / "moved").rename(changed / "last")
+    assert client.call(create_and_get_path, f"{local}/last/b/y") == f"{local}/last/b/y"
+    client.call(unlink_files, [f"{local}/last/b/x"])
+    for function, name in [(unlink_files, "a/b/old"), (create_files, "moved/b/z")]:
+        client.call(warm_up, f"{local}/last/b")
+        with expect_errno(errno.ENOENT):
+            client.call(function, [f"{local}/{name}"])
+    assert os.listdir(directories[2] / "a/b") == ["new"]
+    assert sorted(os.listdir(directories[2] / "last/b")) == ["old", "y"]
+
+
+def get_lowest_free_descriptor():
+    with open_descriptor("/", os.O_PATH) as descriptor:
+        return descriptor
+
+
+def test_create_in_another_directory_gets_the_lowest_descriptor(client, directories):
+    for name in ("a", "b"):
+        (directories[0] / name).mkdir()
+    for _ in range(5):
+        client.call(warm_up, "a")
+    assert client.call(get_lowest_free_descriptor) == client.call(os.open, "b/file", CREATE_FLAGS)
+
+
 def test_pending_unlink_does_not_lock_its_directory(start_store):
     store = start_store(2)
     with Client(store.mounts[0], PRELOAD_PREFIX) as client:
@@ -161,7 +232,8 @@ def test_unlink_treats_each_kind_of_name_as_the_kernel_does(client, directories)
 
 
 def unlink_protected_file(mount_arguments, code):
-    warm_up(os.getcwd())
+    for _ in range(5):  # The last ones use a cached descriptor of the directory.
+        warm_up(os.getcwd())
     path = os.path.abspath("file")
     subprocess.check_call(["mount", *mount_arguments])
     with expect_errno(code):

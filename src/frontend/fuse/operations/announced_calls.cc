@@ -24,7 +24,7 @@ bool AnnouncedCalls::skips_lookup(pid_t thread, const EntryName& name) {
   if (call == calls_.end() || call->second.created_name != name.name) return false;
   call->second.created_name.clear();
   // ENOENT would make the kernel drop its entry, which open files may still use.
-  return may_be_cached_ && !may_be_cached_(name);
+  return !may_be_cached(name);
 }
 
 bool AnnouncedCalls::is_probing(pid_t thread) const {

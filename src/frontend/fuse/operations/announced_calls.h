@@ -15,7 +15,8 @@ class AnnouncedCalls {
  public:
   struct Removal {
     EntryName name;
-    Attributes file;  ///< From before the removal.
+    /// From before the removal. Without them, the kernel gets a placeholder: see `DirectoryNodes`.
+    std::optional<Attributes> file;
     /// Another thread has looked the name up, as it does before it creates it again.
     bool is_contended = false;
   };
@@ -23,6 +24,11 @@ class AnnouncedCalls {
   /// `may_be_cached` is `DirectoryNodes::may_have_entry`. Without it, no lookup is skipped.
   void set_entry_filter(std::function<bool(const EntryName&)> may_be_cached) {
     may_be_cached_ = std::move(may_be_cached);
+  }
+
+  /// Returns false only if the kernel has never had a file as `name`.
+  bool may_be_cached(const EntryName& name) const {
+    return !may_be_cached_ || may_be_cached_(name);
   }
 
   /// An announcement lasts at most as long as the directory `handle` through which it was made.

@@ -35,10 +35,14 @@ struct KernelEntry {
 /// directory that has moved without the kernel gets an *alias*: a new node id for the same file.
 /// So does one that the kernel takes for removed, because it has had the name that a call removed.
 ///
-/// The alias of any other file is a *placeholder*. It only makes the kernel send a RENAME, which
-/// has names and no node. Requests for it are refused, so it needs no row in the table.
+/// The alias of any other file is a *placeholder*. It only makes the kernel send a RENAME or
+/// UNLINK, which have names and no node. Requests for it are refused, so it needs no row in the
+/// table.
 class DirectoryNodes {
  public:
+  /// The id in the attributes of a placeholder whose file is unknown.
+  static constexpr FileId kPlaceholderFile{UINT64_MAX - 1};
+
   /// When `memory_bytes` are used, the table forgets where the kernel has its directories.
   explicit DirectoryNodes(uint64_t memory_bytes);
 

@@ -6,6 +6,7 @@
 
 #include <absl/time/time.h>
 
+#include "frontend/fuse/operations/directory_nodes.h"
 #include "frontend/fuse/operations/lock_conversion.h"
 #include "fs/api/posix_attributes.h"
 
@@ -186,12 +187,18 @@ Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint6
 
 Task<Status> NamespaceOperations::remove_ahead(Caller caller, uint64_t handle, EntryName name) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, name.directory, W_OK | X_OK));
-  CO_ASSIGN_OR_RETURN(const Attributes file,
-                      co_await file_system_.look_up_for_opening(name.directory, name.name));
-  // The kernel's inode of any other file stays in use, and must not get outdated attributes.
-  if (file.type != FileType::kRegular || file.link_count != 1 || page_cache_.is_file_open(file.id))
-    co_return Error{EOPNOTSUPP};
-  resolver_.get_announced_calls().add_removal(caller.thread, handle, {name, file});
+  AnnouncedCalls& announced = resolver_.get_announced_calls();
+  std::optional<Attributes> file;
+  // Only an inode that the kernel has under this name can have a watch that awaits its removal.
+  if (announced.may_be_cached(name)) {
+    CO_ASSIGN_OR_RETURN(file, co_await file_system_.look_up_for_opening(name.directory, name.name));
+    // The kernel's inode of any other file stays in use, and must not get outdated attributes.
+    if (file->type != FileType::kRegular || file->link_count != 1 ||
+        page_cache_.is_file_open(file->id)) {
+      co_return Error{EOPNOTSUPP};
+    }
+  }
+  announced.add_removal(caller.thread, handle, {name, file});
   co_return co_await file_system_.unlink_file(name.directory, std::move(name.name));
 }
 
@@ -204,7 +211,9 @@ Task<Result<EntryReply>> NamespaceOperations::look_up_removed_name(
     // The kernel must report no removal of a new file. Only this error keeps its entry.
     if (successor.get_code() != ENOENT) co_return Error{EINTR};
   }
-  co_return EntryReply{removal.file};
+  if (removal.file) co_return EntryReply{*removal.file};
+  co_return EntryReply{.attributes = {.id = DirectoryNodes::kPlaceholderFile, .link_count = 1},
+                       .needs_alias = true};
 }
 
 Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directory,
