@@ -62,8 +62,8 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, RestoreEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures, GetRestoredSource>(server);
-  context.endpoint.handle_calls<ListShards>([&server](CallContext&, ListShards listing) {
-    return serve_shard_listing(server, std::move(listing));
+  context.endpoint.handle_calls<ListShards>([this, &server](CallContext& call, ListShards listing) {
+    return serve_shard_listing(server, shards_, call, std::move(listing));
   });
   context.endpoint.handle_calls<ReleaseReaderGrants>(
       [this](CallContext& call, ReleaseReaderGrants request) -> Task<Result<std::vector<FileId>>> {

@@ -3,12 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include "fs/io/append_call.h"
+#include "fs/namespace/sorted_listing.h"
 
 namespace mayfly {
 namespace {
 
 using checker::Operation;
 using enum checker::OperationKind;
+
+Task<> prefetch_directory(Client& client, FileId directory, uint64_t max_file_size) {
+  constexpr uint32_t kMaxEntryCount = 256;
+  std::ignore = co_await list_sorted_entries(
+      client, directory, "", kMaxEntryCount,
+      {client.node.membership.get_lease_id(), client.shards.make_deadline(5s), true},
+      {kMaxEntryCount, max_file_size});
+}
 
 Status store_attributes(Operation& operation, const Result<Attributes>& attributes) {
   RETURN_IF_ERROR(attributes);
@@ -181,6 +190,11 @@ Task<Status> Recorder::set_lock(Operation& operation, FileHandle handle) {
 }
 
 Task<Status> Recorder::list_directory(Operation& operation) {
+  if (const uint64_t choice = operation.start.tick % 3; choice != 0) {
+    // Later operations use the delegations and the data that this brings.
+    Client& client = node_.get_stack().get_client();
+    client.node.executor.spawn(prefetch_directory(client, operation.file, choice == 1 ? 0 : kMiB));
+  }
   // Other listings of the node replace the page while a slow one is within it.
   const bool is_slow = operation.start.tick % 4 == 0;
   DirectoryCursor cursor{.directory = operation.file, .max_bytes = is_slow ? 1 : SIZE_MAX};

@@ -243,8 +243,10 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
                                                   uint32_t max_count) override {
-    return run_in_directory(directory, kReadNames, list_sorted_entries, directory,
-                            std::move(after_name), max_count);
+    const auto list_page = [=, name = std::move(after_name)](Client& client, RequestScope scope) {
+      return list_sorted_entries(client, directory, name, max_count, scope);
+    };
+    return run_in_directory(directory, kReadNames, list_page);
   }
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,

@@ -51,6 +51,10 @@ void AttributeReadahead::record_lookup(const EntryName& name) {
   }
 }
 
+uint32_t AttributeReadahead::get_credit() const {
+  return client_.client_memory.has_spare_space(0) ? static_cast<uint32_t>(credit_) : 0;
+}
+
 void AttributeReadahead::record_miss(ListedPage& listed, const ListingPage& page, size_t index) {
   // A walk that needs only the types of files still looks up each directory.
   if (index < listed.fetched_end_index || page.entries[index].type == FileType::kDirectory) return;

@@ -24,6 +24,9 @@ class AttributeReadahead {
   /// Call it before a program's lookup of `name`.
   void record_lookup(const EntryName& name);
 
+  /// Returns how many entries a program's listing may bring with their attributes.
+  uint32_t get_credit() const;
+
  private:
   struct ListedPage {
     FileId directory;

@@ -47,10 +47,8 @@ Task<Result<PagePointer>> get_page(Client& client, const DirectoryCursor& cursor
 Task<Status> start_listing(Client& client, DirectoryCursor& cursor, RequestScope scope) {
   const FileId directory = cursor.directory;
   const auto fetch_shards = [&]() -> Task<Result<ListingPage>> {
-    CO_ASSIGN_OR_RETURN(
-        GetDirectory::Reply reply,
-        co_await client.shards.call(get_inode_shard(directory), GetDirectory{directory}, scope));
-    co_return ListingPage{.entry_shards = std::move(reply.entry_shards)};
+    CO_ASSIGN_OR_RETURN(EntryShards shards, co_await get_entry_shards(client, directory, scope));
+    co_return ListingPage{.entry_shards = std::move(shards)};
   };
   cursor.serial = client.listings.allocate_serial();
   const ListingCache::Position position{encode(directory).bytes};
@@ -141,8 +139,10 @@ Task<Result<PagePointer>> get_range_page(Client& client, DirectoryCursor& cursor
     const Credit credit = co_await client.listings.acquire_fetch_memory(shards.size());
     const ListEntries request{cursor.directory, position.after_name,
                               cursor.page_entry_limit.value_or(kMaxEntriesPerPage)};
+    const ListingPrefetch prefetch{cursor.is_from_program ? client.attribute_readahead.get_credit()
+                                                          : 0};
     CO_ASSIGN_OR_RETURN(DirectoryPage page,
-                        co_await fetch_sorted_entries(client, shards, request, scope));
+                        co_await fetch_sorted_entries(client, shards, request, scope, prefetch));
     co_return ListingPage{std::move(page)};
   };
   Result<PagePointer> page =
@@ -173,9 +173,12 @@ void start_readahead(Client& client, DirectoryCursor& cursor, std::optional<uint
     cursor.readahead_end_group = group.value_or(UINT32_MAX);
     const auto is_served = [&](ShardId shard) { return view.get_assignment(shard).is_served(); };
     if (!std::ranges::all_of(next.shards, is_served)) continue;
-    client.node.executor.spawn(fetch_range_ahead(
-        client, {.directory = cursor.directory, .serial = cursor.serial, .remaining = {range}},
-        std::move(next.shards), scope));
+    client.node.executor.spawn(fetch_range_ahead(client,
+                                                 {.directory = cursor.directory,
+                                                  .is_from_program = cursor.is_from_program,
+                                                  .serial = cursor.serial,
+                                                  .remaining = {range}},
+                                                 std::move(next.shards), scope));
   }
 }
 

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/task_group.h"
-#include "metadata/namespace/listings.h"
 
 namespace mayfly {
 namespace {
@@ -42,18 +41,25 @@ std::vector<std::pair<NodeId, ListShards>> group_by_primary(const View& view,
 }
 
 /// Appends the entries of the idle ones of `shards` to `page`, and returns the other shards.
-Task<std::vector<ShardId>> list_idle_shards(const NodeContext& node,
-                                            std::span<const ShardId> shards,
-                                            const ListEntries& request, Deadline deadline,
+/// `prefetch` applies to `total_shard_count` shards.
+Task<std::vector<ShardId>> list_idle_shards(Client& client, std::span<const ShardId> shards,
+                                            const ListEntries& request, ListingPrefetch prefetch,
+                                            size_t total_shard_count, RequestScope scope,
                                             DirectoryPage& page) {
+  const NodeContext& node = client.node;
   if (node.membership.is_sole_survivor()) co_return {shards.begin(), shards.end()};
   std::vector<ShardId> omitted;
   const auto listings =
       group_by_primary(node.get_view(), shards, {node.get_epoch(), {}, request}, omitted);
   const auto call_node = [&](size_t index) -> Task<Status> {
     const auto& [primary, listing] = listings[index];
+    ListingPrefetch part = prefetch;
+    if (part.max_entry_count > 0) {
+      part.max_entry_count =
+          compute_shard_limit(prefetch.max_entry_count, total_shard_count / listing.shards.size());
+    }
     Result<ListShards::Reply> reply =
-        co_await node.endpoint.call(primary, listing, {deadline.get_earliest_time()});
+        co_await list_with_grants(client, primary, listing, part, scope);
     std::ranges::copy(reply ? reply->omitted_shards : listing.shards, std::back_inserter(omitted));
     if (reply) append_page(page, std::move(reply->page));
     co_return {};
@@ -76,7 +82,9 @@ void sort_page(DirectoryPage& page, uint32_t max_count) {
 }  // namespace
 
 Task<Result<DirectoryPage>> fetch_sorted_entries(Client& client, std::span<const ShardId> shards,
-                                                 ListEntries request, RequestScope scope) {
+                                                 ListEntries request, RequestScope scope,
+                                                 ListingPrefetch prefetch) {
+  const size_t shard_count = shards.size();
   const uint32_t max_count = *request.max_count;
   request.max_count = compute_shard_limit(max_count, shards.size());
   const auto make_request = [&](size_t) { return request; };
@@ -85,7 +93,7 @@ Task<Result<DirectoryPage>> fetch_sorted_entries(Client& client, std::span<const
     const auto round = shards.first(std::min(shards.size(), kShardsPerRound));
     shards = shards.subspan(round.size());
     const std::vector<ShardId> omitted =
-        co_await list_idle_shards(client.node, round, request, scope.deadline, page);
+        co_await list_idle_shards(client, round, request, prefetch, shard_count, scope, page);
     CO_ASSIGN_OR_RETURN(auto parts, co_await client.shards.call_many(omitted, make_request, scope));
     for (DirectoryPage& part : parts) append_page(page, std::move(part));
     sort_page(page, max_count);
@@ -96,14 +104,25 @@ Task<Result<DirectoryPage>> fetch_sorted_entries(Client& client, std::span<const
 
 Task<Result<DirectoryPage>> list_sorted_entries(Client& client, FileId directory,
                                                 const std::string& after_name, uint32_t max_count,
-                                                RequestScope scope) {
+                                                RequestScope scope, ListingPrefetch prefetch) {
   if (max_count == 0) co_return Error{EINVAL};
+  CO_ASSIGN_OR_RETURN(const EntryShards entry_shards,
+                      co_await get_entry_shards(client, directory, scope));
+  const std::vector<ShardId> shards = entry_shards.to_list(client.node.layout.shard_count);
+  co_return co_await fetch_sorted_entries(client, shards, {directory, after_name, max_count}, scope,
+                                          prefetch);
+}
+
+Task<Result<EntryShards>> get_entry_shards(Client& client, FileId directory, RequestScope scope) {
+  // An `rmdir` drains the holders.
+  if (const FileRef known = client.cache.get_file(directory);
+      known->inode.is_spread && client.cache.has_hold(*known, Hold::kHeld)) {
+    co_return EntryShards{.is_all = true};
+  }
   CO_ASSIGN_OR_RETURN(
-      const GetDirectory::Reply inode,
+      GetDirectory::Reply reply,
       co_await client.shards.call(get_inode_shard(directory), GetDirectory{directory}, scope));
-  const std::vector<ShardId> shards = inode.entry_shards.to_list(client.node.layout.shard_count);
-  co_return co_await fetch_sorted_entries(client, shards, {directory, after_name, max_count},
-                                          scope);
+  co_return std::move(reply.entry_shards);
 }
 
 }  // namespace mayfly

@@ -119,7 +119,8 @@ bool Prefetcher::predict_reads(int process_id, const FileState& file, ByteRange 
   client_.node.counters.prefetch_wasted = predictor_.get_counts().waste_count;
   if (!client_.blocks.can_prefetch()) return false;
   bool has_fetched = output.listed_directory.has_value();
-  if (has_fetched) client_.node.executor.spawn(list_directory(*output.listed_directory));
+  if (has_fetched)
+    client_.node.executor.spawn(list_directory(*output.listed_directory, output.small_file_limit));
   for (Prediction& prediction : output.predictions)
     has_fetched |= start_prefetch(std::move(prediction));
   return has_fetched;
@@ -205,12 +206,13 @@ Task<Result<FileRef>> Prefetcher::fetch_with_lookup(const Prediction& prediction
   co_return std::move(fetched->file);
 }
 
-Task<> Prefetcher::list_directory(FileId directory) {
+Task<> Prefetcher::list_directory(FileId directory, uint32_t small_file_limit) {
   // The import has not yet stored all names, and the next reads may ask again.
   DirectoryIndex index{.directory = directory, .is_complete = may_be_importing(client_, directory)};
   if (!index.is_complete) {
     Result<DirectoryPage> page = co_await list_sorted_entries(
-        client_, directory, "", predictor_.get_max_index_size(), make_scope());
+        client_, directory, "", predictor_.get_max_index_size(), make_scope(),
+        {small_file_limit, small_file_limit > 0 ? ReadPredictor::kMaxSmallFileSize : 0});
     index.is_complete = !page || !page->resume_after;
     for (DirectoryEntry& entry : page ? std::span(page->entries) : std::span<DirectoryEntry>()) {
       if (entry.type == FileType::kRegular) index.names.push_back(std::move(entry.name));

@@ -54,7 +54,7 @@ class Prefetcher {
   FileRef find_predicted_file(const Prediction& prediction);
   Task<> look_up_prediction(Prediction prediction);
   Task<Result<FileRef>> fetch_with_lookup(const Prediction& prediction, RequestScope scope);
-  Task<> list_directory(FileId directory);
+  Task<> list_directory(FileId directory, uint32_t small_file_limit);
   RequestScope make_scope() const;
 
   Client& client_;

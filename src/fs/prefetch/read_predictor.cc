@@ -22,7 +22,6 @@ constexpr int kEarlyPrefetchCost = 16;
 constexpr int kCreditPerInitialStep = 24;
 constexpr size_t kCreditPerSmallFile = 4;
 
-constexpr uint64_t kMaxSmallFileSize = 4 * kBlockSize;
 constexpr size_t kMinSmallFileCount = 3;
 constexpr size_t kMaxUnorderedCount = 1024;
 
@@ -161,6 +160,7 @@ bool ReadPredictor::follow_sequence(Reader& reader, std::span<const uint64_t> ke
   }
   reader.sequences.splice(reader.sequences.begin(), reader.sequences, sequence);
   reader.sequence_length = sequence->get_length();
+  reader.reads_whole_directories = sequence->is_directory_mostly_read();
   // Only a decrease takes effect at once, since a batch that is too large empties the window.
   reader.reads_per_step = std::min(std::exchange(reader.read_count, 0), reader.reads_per_step + 1);
   extend_first_sequence(reader, output);
@@ -195,7 +195,11 @@ bool ReadPredictor::find_indexed_sequence(Reader& reader, const VisitList& visit
   const FileId directory = last.name.directory;
   if (visits.size() < 2 || visits.end()[-2] != reader.visits.end()[-2]) reader.small_file_count = 0;
   reader.small_file_count = last.size <= kMaxSmallFileSize ? reader.small_file_count + 1 : 0;
-  const bool reads_small_files = reader.small_file_count >= kMinSmallFileCount;
+  const bool reads_small_files =
+      reader.small_file_count >= (reader.reads_whole_directories ? 1 : kMinSmallFileCount);
+  const size_t affordable_count =
+      std::min(reader.credit.get_amount() + kCreditPerSmallFile * reader.small_file_count,
+               kMaxUnorderedCount);
   const auto found = std::ranges::find(indexes_, directory, &DirectoryIndex::directory);
   const std::shared_ptr<const DirectoryIndex> index = found == indexes_.end() ? nullptr : *found;
   if (!index || (index->is_complete && !index->find_position(last.name.name))) {
@@ -203,6 +207,12 @@ bool ReadPredictor::find_indexed_sequence(Reader& reader, const VisitList& visit
         reader.credit.try_spend(kListingCost)) {
       add_index({.directory = directory, .is_complete = false});
       output.listed_directory = directory;
+      // Only a directory that is read to its end repays the bytes that arrive with its listing.
+      if (std::exchange(reader.reads_whole_directories, false) && reads_small_files) {
+        output.small_file_limit = static_cast<uint32_t>(std::min<uint64_t>(
+            affordable_count, get_window_share(reader).table_bytes / kMaxSmallFileSize));
+        reader.small_file_count = kMinSmallFileCount;
+      }
     }
     return false;
   }
@@ -211,9 +221,7 @@ bool ReadPredictor::find_indexed_sequence(Reader& reader, const VisitList& visit
     return true;
   }
   const size_t name_count = index->names.size();
-  if (!reads_small_files || !index->is_complete || name_count > kMaxUnorderedCount ||
-      name_count > reader.credit.get_amount() + kCreditPerSmallFile * reader.small_file_count)
-    return false;
+  if (!reads_small_files || !index->is_complete || name_count > affordable_count) return false;
   reader.small_file_count = 0;
   add_sequence(reader, make_directory_order(index), select_examples(visits), output, name_count);
   return true;

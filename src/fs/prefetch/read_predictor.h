@@ -22,10 +22,14 @@ struct ObservedRead {
 /// their process from the reads of the whole node. It does no I/O.
 class ReadPredictor {
  public:
+  static constexpr uint64_t kMaxSmallFileSize = 64 * kKiB;
+
   struct Output {
     std::vector<Prediction> predictions;
     /// A directory whose listing `add_index` should get, also if that is empty or has failed.
     std::optional<FileId> listed_directory;
+    /// If the directory has at most this many files, that listing may bring the small ones.
+    uint32_t small_file_limit = 0;
   };
 
   /// The unread predictions of all processes have about `limits`. The predictor itself needs up to
@@ -54,6 +58,7 @@ class ReadPredictor {
     std::list<ReadSequence> sequences;               ///< The one that was last right comes first.
     PredictionCredit credit;
     size_t small_file_count = 0;  ///< Of the last unpredicted visits, if they share a directory.
+    bool reads_whole_directories = false;  ///< It has read most small files of its last one.
     /// Of the sequence that was last right, and of the one before.
     uint64_t sequence_length = 0;
     uint64_t previous_sequence_length = 0;

@@ -91,6 +91,8 @@ class ReadSequence {
   /// Returns whether the process skips so many predictions that it must have another order.
   bool is_wrong() const { return skipped_count_ > read_count_ / 2 + kReorderingDistance; }
 
+  bool is_directory_mostly_read() const { return is_unordered_ && 2 * read_count_ > steps_.size(); }
+
   /// Fills the window, once a quarter of it has been read, within `limits`. Returns the
   /// predictions that are to be fetched.
   std::vector<Prediction> extend_window(WindowBytes limits, const MissingReads& missing,

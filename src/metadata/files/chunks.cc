@@ -76,12 +76,6 @@ bool has_stored_bytes(const ShardStore& store, FileRange range) {
   return next && next->overlaps(range);
 }
 
-/// Returns the total size of the blocks that `range` touches.
-uint64_t count_block_bytes(FileRange range) {
-  if (range.begin == range.end) return 0;
-  return (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize;
-}
-
 bool requires_hole(const WriteData& request) {
   return request.condition && !request.condition->checksum;
 }
@@ -166,16 +160,41 @@ Task<Status> serve_request(MetadataOperation operation, const TrimData& request)
   co_return operation.attempt.submit_with_reply(std::move(mutation));
 }
 
+uint64_t count_block_bytes(FileRange range) {
+  if (range.begin == range.end) return 0;
+  return (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize;
+}
+
+bool has_settled_data(const Attributes& file) {
+  return file.type == FileType::kRegular && !file.has_writer && !file.is_importing &&
+         !file.is_damaged;
+}
+
+bool is_range_resident(const MetadataShard& shard, const InodeState& inode, FileRange range) {
+  const ChunkMap map{shard.get_context().layout, range.file, inode.local_range};
+  const std::vector<ChunkPiece> pieces = map.split_range(range.begin, range.end);
+  // The data of a pending mutation is not applied yet, although its inode is.
+  return pieces.size() == 1 && pieces.front().shard == shard.get_primary().get_id() &&
+         !shard.get_primary().has_pending_update(range) && shard.get_store().is_resident(range);
+}
+
+std::optional<BlockList> accept_compact_blocks(Result<BlockList> blocks, FileRange range,
+                                               size_t range_count) {
+  // Fragments may refer to many buffers.
+  if (!blocks || count_buffer_bytes(*blocks) > count_block_bytes(range) ||
+      blocks->size() > kMaxFrameBufferCount / range_count) {
+    return std::nullopt;
+  }
+  return *std::move(blocks);
+}
+
 Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperation operation,
                                                                 const InodeState& inode,
                                                                 std::span<const ByteRange> ranges) {
   MetadataShard& shard = operation.shard;
   const Attributes& file = inode.attributes;
   std::vector<std::optional<BlockList>> contents;
-  if (file.type != FileType::kRegular || file.has_writer || file.is_importing || file.is_damaged ||
-      operation.attempt.is_read_only()) {
-    co_return contents;
-  }
+  if (!has_settled_data(file) || operation.attempt.is_read_only()) co_return contents;
   const auto clip_range = [&](ByteRange range) {
     return FileRange{file.id, std::min(range.begin, file.size), std::min(range.end, file.size)};
   };
@@ -184,22 +203,11 @@ Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperatio
   if (total_bytes == 0 || !operation.attempt.try_acquire_reply_memory(total_bytes))
     co_return contents;
   contents.resize(ranges.size());
-  const ChunkMap map{shard.get_context().layout, file.id, inode.local_range};
   for (size_t index = 0; index < ranges.size(); ++index) {
     const FileRange range = clip_range(ranges[index]);
-    if (range.begin == range.end) continue;
-    const std::vector<ChunkPiece> pieces = map.split_range(range.begin, range.end);
-    // The data of a pending mutation is not applied yet, although its inode is.
-    if (pieces.size() > 1 || pieces.front().shard != shard.get_primary().get_id() ||
-        shard.get_primary().has_pending_update(range) || !shard.get_store().is_resident(range)) {
-      continue;
-    }
-    Result<BlockList> blocks = co_await shard.get_store().read_blocks(range);
-    // Fragments may refer to many buffers.
-    if (blocks && count_buffer_bytes(*blocks) <= count_block_bytes(range) &&
-        blocks->size() <= kMaxFrameBufferCount / LookUp::kMaxRangeCount) {
-      contents[index] = *std::move(blocks);
-    }
+    if (range.begin == range.end || !is_range_resident(shard, inode, range)) continue;
+    contents[index] = accept_compact_blocks(co_await shard.get_store().read_blocks(range), range,
+                                            LookUp::kMaxRangeCount);
   }
   co_return contents;
 }

@@ -12,6 +12,19 @@ Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadDat
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request);
 Task<Status> serve_request(MetadataOperation operation, const TrimData& request);
 
+/// Returns the total size of the blocks that `range` touches, which bounds the memory of its reply.
+uint64_t count_block_bytes(FileRange range);
+
+/// Returns whether the data of `file` can change only together with its version.
+bool has_settled_data(const Attributes& file);
+
+/// Returns whether the non-empty `range` is committed in the RAM of `shard`.
+bool is_range_resident(const MetadataShard& shard, const InodeState& inode, FileRange range);
+
+/// Returns the `blocks` of `range`, unless they exceed their part of a reply with `range_count`.
+std::optional<BlockList> accept_compact_blocks(Result<BlockList> blocks, FileRange range,
+                                               size_t range_count);
+
 /// Returns the data of those of `ranges` that are in this shard's RAM, up to the size. It returns
 /// none for a file with a writer, or if the reply's memory is not available at once.
 Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperation operation,

@@ -147,7 +147,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
           inode.birth_time_ns,
           inode.kill_count,
           inode.is_unreadable,
-          !inode.unreported_damage_nodes.empty() && !inode.was_damage_read};
+          !inode.unreported_damage_nodes.empty() && !inode.was_damage_read,
+          inode.entry_shards.is_all};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
@@ -177,15 +178,28 @@ Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file, b
     co_return co_await read_inode_as_survivor(operation.shard, file);
   }
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await collect_flushes(operation.shard, file));
-  InodeGrant grant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
+  co_return make_inode_grant(
+      operation.shard, file, inode, grant_hold(operation, file, inode),
+      is_for_reader ? std::optional(operation.get_sender().node) : std::nullopt);
+}
+
+InodeGrant make_inode_grant(MetadataShard& shard, FileId file, const Inode& inode, Hold hold,
+                            std::optional<NodeId> reader) {
+  InodeGrant grant{make_inode_state(file, inode), hold};
   grant.is_reader_grant =
-      is_for_reader && grant.hold != Hold::kNone &&
-      operation.shard.get_reader_grants().try_grant(file, inode, operation.get_sender().node);
+      reader && hold != Hold::kNone && shard.get_reader_grants().try_grant(file, inode, *reader);
   // An import writes in later epochs without recalling this grant.
-  if (inode.is_importing && !is_bug_planted("importing_grant_reads_backups")) co_return grant;
-  grant.backup_reads = {operation.shard.get_context().get_epoch(),
-                        operation.shard.get_holders().has_holders(file, kMinHotHolderCount)};
-  co_return grant;
+  if (inode.is_importing && !is_bug_planted("importing_grant_reads_backups")) return grant;
+  grant.backup_reads = {shard.get_context().get_epoch(),
+                        shard.get_holders().has_holders(file, kMinHotHolderCount)};
+  return grant;
+}
+
+bool is_inode_settled(const MetadataShard& shard, const Inode& inode) {
+  return !inode.needs_trim && inode.writers.empty() && inode.deferring_writers.empty() &&
+         std::ranges::all_of(inode.entry_writers, [&](const EntryWriter& writer) {
+           return shard.get_context().is_lease_current(writer.node.node, writer.node.lease);
+         });
 }
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request) {

@@ -27,4 +27,11 @@ Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode);
 Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file,
                                      bool is_for_reader = false);
 
+/// Describes `hold`, which the holder table already has, and tries to add a grant for `reader`.
+InodeGrant make_inode_grant(MetadataShard& shard, FileId file, const Inode& inode, Hold hold,
+                            std::optional<NodeId> reader);
+
+/// Returns whether `inode` has no writer and needs no `recover_inode`.
+bool is_inode_settled(const MetadataShard& shard, const Inode& inode);
+
 }  // namespace mayfly

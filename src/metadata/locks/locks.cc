@@ -238,6 +238,16 @@ bool is_locked_by_other_node(MetadataOperation operation, FileId file) {
          !is_bug_planted("locked_file_delegated");
 }
 
+bool has_exclusive_flock(const MetadataShard& shard, FileId file) {
+  bool is_found = false;
+  scan_prefix(shard.get_store(), make_group_prefix(file, LockKind::kFlock, true), {},
+              [&](std::string_view, std::string_view) {
+                is_found = true;
+                return false;
+              });
+  return is_found;
+}
+
 std::vector<LeasedNode> list_evicted_lock_holders(const MetadataShard& shard, FileId file) {
   std::vector<LeasedNode> holders;
   const std::string prefix = make_lock_prefix(file);

@@ -20,6 +20,9 @@ std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, Loc
 /// then gets no delegation, under which it could grant shared locks itself.
 bool is_locked_by_other_node(MetadataOperation operation, FileId file);
 
+/// Returns whether any node has a stored exclusive `flock` lock on `file`, even a dead one.
+bool has_exclusive_flock(const MetadataShard& shard, FileId file);
+
 /// Returns the silent or rejoined nodes that have stored locks on `file` from an ended lease id.
 std::vector<LeasedNode> list_evicted_lock_holders(const MetadataShard& shard, FileId file);
 

@@ -38,6 +38,7 @@ struct InodeState {
   uint32_t kill_count = 0;
   bool is_unreadable = false;
   bool needs_read_report = false;  ///< A read must be reported with `DamageEvent::kRead`.
+  bool is_spread = false;          ///< See `EntryShards::is_all`. It never becomes false again.
 };
 
 enum class Hold : uint8_t {

@@ -57,6 +57,9 @@ class ShardClient {
 
   uint64_t get_next_serial() const { return next_serial_; }
 
+  /// Returns a `RequestId::serial` for a call that can make this node a holder without a header.
+  uint64_t allocate_serial() { return next_serial_++; }
+
   /// The request gets its serial number before the task first suspends.
   template <ShardRequest Request>
   Task<Result<typename Request::Reply>> call(ShardId shard, const Request& request,

@@ -56,6 +56,14 @@ Task<Result<Reservation>> reserve_shard_space(const NodeContext& context, SpaceL
   co_return Error{is_blocked ? kSpacePending : kNotServing};
 }
 
+bool try_add_reply_credit(ReplicaSet& replicas, CallContext& call, uint64_t bytes) {
+  if (call.has_reply_memory) return true;
+  std::optional<Credit> credit = replicas.try_acquire_reply_memory(call.sender, bytes);
+  if (!credit) return false;
+  call.reply_credit = *std::move(credit);
+  return true;
+}
+
 }  // namespace
 
 Task<Status> ShardOperation::acquire_reply_memory(uint64_t bytes) {
@@ -66,11 +74,7 @@ Task<Status> ShardOperation::acquire_reply_memory(uint64_t bytes) {
 }
 
 bool ShardOperation::try_acquire_reply_memory(uint64_t bytes) {
-  if (call_.has_reply_memory) return true;
-  std::optional<Credit> credit = replicas_.try_acquire_reply_memory(call_.sender, bytes);
-  if (!credit) return false;
-  call_.reply_credit = *std::move(credit);
-  return true;
+  return try_add_reply_credit(replicas_, call_, bytes);
 }
 
 Task<Status> ShardOperation::reserve_space(Space space) {
@@ -124,7 +128,7 @@ ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, Space
 
 std::vector<ShardId> ShardServer::read_idle_shards(
     Epoch epoch, std::span<const ShardId> shards,
-    absl::FunctionRef<bool(const ShardStore&)> read_records) {
+    absl::FunctionRef<bool(PrimaryShard&)> read_records) {
   // While the lease lasts, no successor has changed what these copies hold.
   const bool has_lease =
       context_.membership.has_lease() || is_bug_planted("idle_shard_read_without_lease");
@@ -136,10 +140,14 @@ std::vector<ShardId> ShardServer::read_idle_shards(
     const bool is_idle =
         shard && shard->is_open() && !shard->is_deposed() &&
         (!shard->has_pending_mutations() || is_bug_planted("uncommitted_records_listed"));
-    if (!is_idle || !read_records(shard->get_store())) omitted_shards.push_back(id);
+    if (!is_idle || !read_records(*shard)) omitted_shards.push_back(id);
   }
   context_.counters.requests_served += shards.size() - omitted_shards.size();
   return omitted_shards;
+}
+
+bool ShardServer::try_acquire_reply_memory(CallContext& call, uint64_t bytes) {
+  return try_add_reply_credit(replicas_, call, bytes);
 }
 
 void ShardServer::register_handler(uint32_t message_type, Endpoint::EncodedHandler handler) {

@@ -111,7 +111,10 @@ class ShardServer {
   /// Calls `read_records` for each of `shards` whose records a sender with `epoch` may see at once.
   /// Returns the other shards, and those for which it returns false.
   std::vector<ShardId> read_idle_shards(Epoch epoch, std::span<const ShardId> shards,
-                                        absl::FunctionRef<bool(const ShardStore&)> read_records);
+                                        absl::FunctionRef<bool(PrimaryShard&)> read_records);
+
+  /// Accounts for `bytes` of reply payload until the reply to `call` is sent, if they are free.
+  bool try_acquire_reply_memory(CallContext& call, uint64_t bytes);
 
  private:
   using Execute = absl::FunctionRef<Task<Result<Encoded>>()>;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/protocol/messages.h"
 
 namespace mayfly {
 namespace {
@@ -51,6 +52,13 @@ class AttributeReadaheadTest : public testing::Test {
 
 TEST_F(AttributeReadaheadTest, WalkWaitsOnlyAtTheStartOfEachWindow) {
   EXPECT_EQ(count_misses(list_new_directory(100)), 3);
+  EXPECT_EQ(count_misses(list_new_directory(100)), 0);
+}
+
+TEST_F(AttributeReadaheadTest, LaterListingOfAWalkBringsItsAttributes) {
+  count_misses(list_new_directory(100));
+  cluster.filter_requests<LookUp>(kClient, FrameAction::kDrop);
+  cluster.filter_requests<RequestBatch>(kClient, FrameAction::kDrop);
   EXPECT_EQ(count_misses(list_new_directory(100)), 0);
 }
 

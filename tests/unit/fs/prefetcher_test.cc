@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/namespace/listings.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -198,6 +199,38 @@ bool scan_beside_changes(uint64_t seed) {
 
 TEST(PrefetcherTest, ScanBesideWritersRenamesAndFailuresReadsCurrentContents) {
   for (uint64_t seed = 0; seed < 12; ++seed) EXPECT_TRUE(scan_beside_changes(seed)) << seed;
+}
+
+TEST(PrefetcherTest, SmallFilesOfTheNextDirectoryArriveWithItsListing) {
+  constexpr size_t kFileCount = 30;
+  ScanCluster cluster(0);
+  const auto read_new_directory = [&](size_t read_count) {
+    const FileId directory = cluster.add_directory().id;
+    const auto get_name = [](size_t index) {
+      return fmt::format("{:x}", index * 0x9e3779b1U % 997);
+    };
+    for (size_t index = 0; index < kFileCount; ++index)
+      cluster.observer.store_file({directory, get_name(index)}, get_name(index)).get();
+    cluster.run_briefly();
+    cluster.take_requests();
+    for (size_t index = 0; index < read_count; ++index) {
+      const std::string name = get_name(index * index * index % 29 + index / 29 * 29);
+      const FileId file =
+          cluster.reader.call(&FileSystem::look_up_for_reading, directory, name).get().id;
+      const FileHandle handle = cluster.reader.open_file(file).get();
+      EXPECT_EQ(cluster.reader.read_file(handle).get(), name);
+      cluster.reader.close_file(handle).get();
+      cluster.run_briefly();
+    }
+    return cluster.take_requests();
+  };
+  read_new_directory(kFileCount);
+  const std::vector<FrameSummary> requests = read_new_directory(kFileCount);
+  EXPECT_LE(count_requests<LookUp>(requests), 1);
+  EXPECT_EQ(count_requests<RequestBatch>(requests) + count_requests<ReadData>(requests), 0);
+  // A process that takes one file from each directory fetches only one directory in vain.
+  EXPECT_GT(count_requests<ListShards>(read_new_directory(1)), 0);
+  EXPECT_EQ(count_requests<ListShards>(read_new_directory(1)), 0);
 }
 
 TEST(PrefetcherTest, PrefetchThatAWriteOvertakesIsDiscarded) {
