@@ -25,10 +25,13 @@ uint64_t compute_pool_bytes(uint64_t memory_bytes) {
   return std::clamp(memory_bytes / 256, kMinPoolBytes, kMaxPoolBytes);
 }
 
-/// From 256 MiB on it holds the smallest buffers of more than 64 clients.
+/// From 256 MiB on it holds the smallest buffers of more than 64 clients. It grows faster at first,
+/// until each of them can have the largest.
 uint64_t compute_ipc_bytes(uint64_t memory_bytes) {
   const uint64_t large_node_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
-  return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + large_node_bytes / 128, 2 * kGiB);
+  const uint64_t added_bytes =
+      std::max(large_node_bytes / 128, std::min(large_node_bytes / 64, 384 * kMiB));
+  return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + added_bytes, 2 * kGiB);
 }
 
 uint64_t compute_block_cache_bytes(uint64_t memory_bytes) {

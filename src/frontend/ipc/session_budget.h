@@ -8,8 +8,9 @@
 namespace mayfly::ipc {
 
 /// Divides memory among the session regions of an unknown number of clients. Early clients get
-/// large buffers, but never so large that `kGuaranteedSessionCount` minimal ones would not fit.
-/// Thread-safe; must outlive its reservations.
+/// large buffers, but never so large that `kGuaranteedSessionCount` clients would not each get a
+/// *guaranteed* one. Those grow with the memory, of which they take up to half. Thread-safe; must
+/// outlive its reservations.
 class SessionBudget {
  public:
   static constexpr uint64_t kGuaranteedSessionCount = 72;
@@ -21,7 +22,7 @@ class SessionBudget {
   };
   using Reservation = std::unique_ptr<SessionBudget, Releaser>;
 
-  explicit SessionBudget(uint64_t memory_bytes) : available_bytes_(memory_bytes) {}
+  explicit SessionBudget(uint64_t memory_bytes);
 
   /// Returns null if the memory is used up.
   Reservation reserve_region();
@@ -31,6 +32,7 @@ class SessionBudget {
   }
 
  private:
+  const uint64_t guaranteed_buffer_size_;
   std::mutex mutex_;
   uint64_t available_bytes_;
   uint64_t session_count_ = 0;

@@ -24,5 +24,19 @@ TEST(SessionBudgetTest, ServesGuaranteedCountWithinItsMemory) {
   }
 }
 
+TEST(SessionBudgetTest, GuaranteedBuffersGrowWithTheMemory) {
+  for (const auto& [memory_bytes, buffer_size] :
+       {std::pair{10 * kMiB, 64 * kKiB}, {45 * kMiB, 256 * kKiB}, {kGiB, kMaxBufferSize}}) {
+    SessionBudget budget(memory_bytes);
+    std::vector<SessionBudget::Reservation> reservations;
+    while (reservations.size() < SessionBudget::kGuaranteedSessionCount) {
+      reservations.push_back(budget.reserve_region());
+      EXPECT_GE(SessionBudget::get_region_size(reservations.back()),
+                sizeof(SessionHeader) + buffer_size);
+    }
+    EXPECT_GE(SessionBudget::get_region_size(reservations.front()), kMiB);
+  }
+}
+
 }  // namespace
 }  // namespace mayfly::ipc
