@@ -37,7 +37,7 @@ Task<Result<ListShards::Reply>> list_with_grants(Client& client, NodeId primary,
                                                  ListingPrefetch prefetch, RequestScope scope) {
   std::optional<BlockCache::ReadaheadMemory> memory;
   if (prefetch.max_file_size > 0) {
-    memory = client.blocks.reserve_readahead_memory(client.node, kMinBulkBytes);
+    memory = client.blocks.reserve_readahead_memory(client, kMinBulkBytes);
     if (!memory) prefetch = {};
   }
   std::deque<PendingGrant> pending;
