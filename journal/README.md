@@ -859,6 +859,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Refreshing mapped pages in place](page-refresh.md)
 - [An independent check of the promises under partial failures](partial-failure-check.md)
 - [Results that may be incomplete](partial-results.md)
+- [Several pieces of a long write in flight](pipelined-writes.md)
 - [Placement](placement.md)
 - [Predicting reads](prefetching.md)
 - [The preload library must not break programs](preload-compatibility.md)

@@ -44,6 +44,7 @@ void Call::submit_request(const ipc::Request& request) {
   ipc::SessionHeader& header = connection_->header_;
   ipc::Slot& slot = header.slots[get_slot_index()];
   slot.request = request;
+  slot.serial = ++connection_->last_serial_;
   slot.state.store(SlotState::kSubmitted, std::memory_order_relaxed);
   if (header.submitted_slots.fetch_or(SlotMask{1} << get_slot_index()) == 0 &&
       header.is_polled == 0) {

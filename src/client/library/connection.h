@@ -20,6 +20,7 @@ class Call {
   /// Returns false for the result of a failed `Connection::begin_call`.
   explicit operator bool() const { return connection_ != nullptr; }
 
+  size_t get_slot_index() const { return std::countr_zero(connection_.get_deleter().slots); }
   std::byte* get_buffer() const;
   void submit_request(const ipc::Request& request);
 
@@ -35,8 +36,6 @@ class Call {
   };
 
   Call(Connection& connection, ipc::SlotMask slots) : connection_(&connection, Releaser{slots}) {}
-
-  size_t get_slot_index() const { return std::countr_zero(connection_.get_deleter().slots); }
 
   std::unique_ptr<Connection, Releaser> connection_;
 };
@@ -88,6 +87,7 @@ class Connection {
   const ReadMountLink read_mount_;
   std::atomic<bool> is_socket_lost_ = false;
   std::atomic<ipc::SlotMask> reserved_slots_ = 0;
+  std::atomic<uint32_t> last_serial_ = 0;
   TicketQueue slot_waiters_;
 };
 

@@ -10,7 +10,7 @@ class FileWriter {
  public:
   FileWriter() = default;
   explicit FileWriter(const MountedFile& file)
-      : identity_(file.identity), handle_(file.handle), skip_count_(1) {}
+      : identity_(file.identity), handle_(file.handle), needs_event_(true) {}
 
   /// Fails with `kUseMount` if the caller must write all `segments` through `descriptor`.
   int64_t write(int descriptor, std::span<const iovec> segments, int64_t offset);
@@ -24,14 +24,15 @@ class FileWriter {
 
   TransferResult write_pieces(Connection& connection, int descriptor, SegmentCursor segments,
                               uint64_t offset, uint64_t length);
-  void submit_piece(Piece& piece);
-  int wait_for_piece(Piece& piece, int descriptor);
+  void submit_piece(Piece& piece, bool is_chained, const Piece* predecessor);
+  /// Returns whether the piece that has got the failure `reply` can be repeated.
+  bool prepare_repetition(const ipc::Reply& reply, int descriptor);
 
   InodeIdentity identity_;
   std::atomic<uint64_t> handle_ = 0;  ///< 0 until it is known.
   std::atomic<uint32_t> epoch_ = 0;
-  /// Of the next writes that use the mount. The first one does, so that it raises IN_MODIFY.
-  std::atomic<int32_t> skip_count_ = 0;
+  std::atomic<bool> needs_event_ = false;  ///< The first write must raise IN_MODIFY.
+  std::atomic<int32_t> skip_count_ = 0;    ///< Of the next writes that use the mount.
 };
 
 }  // namespace mayfly::client

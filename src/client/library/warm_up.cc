@@ -18,9 +18,9 @@ constinit Mode mode = Mode::kNever;
 
 }  // namespace
 
-bool WarmUp::admit_call() {
+bool WarmUp::admit_call(bool is_large) {
   if (mode != Mode::kAfterWarmUp) return mode == Mode::kAlways;
-  if (counted_call_count_ >= call_count_) return true;
+  if (is_large || counted_call_count_ >= call_count_) return true;
   ++counted_call_count_;
   return false;
 }

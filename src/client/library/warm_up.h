@@ -12,8 +12,9 @@ class WarmUp {
  public:
   explicit constexpr WarmUp(uint32_t call_count) : call_count_(call_count) {}
 
-  /// Counts a call, and returns whether it may use the fast path.
-  bool admit_call();
+  /// Counts a call, and returns whether it may use the fast path. A call that `is_large` pays for
+  /// the setup by itself.
+  bool admit_call(bool is_large = false);
 
   /// Begins again, as after an attempt that was of no use.
   void reset_count() { counted_call_count_ = 0; }

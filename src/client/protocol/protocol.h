@@ -88,8 +88,7 @@ struct HelloMessage {
                    .msg_controllen = control.size()};
 };
 
-// NOLINTNEXTLINE(performance-enum-size): it fills the word of `Request::flags`.
-enum class Operation : uint32_t {
+enum class Operation : uint8_t {
   /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer. For a
   /// descriptor of the read mount, `handle` is 0.
   kRead,
@@ -104,6 +103,9 @@ enum class Operation : uint32_t {
 /// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.
 struct Request {
   Operation operation = Operation::kRead;
+  uint8_t is_chained = 0;  ///< Set for each piece of a long `kWrite`.
+  /// 0, or 1 + the slot of the preceding piece. If that fails, this one fails without an effect.
+  uint8_t predecessor = 0;
   uint32_t flags = 0;  ///< Their meaning depends on `operation`.
   FileId file;
   uint64_t handle = 0;  ///< That of a descriptor of the mount.
@@ -123,6 +125,7 @@ inline constexpr size_t kCacheLineSize = 64;
 
 struct alignas(kCacheLineSize) Slot {
   std::atomic<SlotState> state;
+  uint32_t serial;  ///< Increases with each submission. The daemon starts requests in this order.
   Request request;
   Reply reply;
 };

@@ -51,12 +51,13 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
 
 }  // namespace
 
-Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer) {
+Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer,
+                           ChainedWrite* link) {
   switch (request.operation) {
     case Operation::kRead:
       return serve_read(context, request, buffer);
     case Operation::kWrite:
-      return serve_write(context, request, buffer);
+      return serve_write(context, request, buffer, link);
     case Operation::kResolvePath:
       return serve_resolve_path(context, request, buffer);
   }

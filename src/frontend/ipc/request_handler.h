@@ -7,6 +7,7 @@ namespace mayfly::ipc {
 
 /// Runs on the executor. `request` may hold any values. `buffer` reaches from the request's part to
 /// the end of the client's buffer.
-Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer);
+Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer,
+                           ChainedWrite* link);
 
 }  // namespace mayfly::ipc

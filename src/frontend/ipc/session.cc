@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <absl/container/inlined_vector.h>
+
 #include "client/protocol/futex.h"
 #include "fs/prefetch/prefetcher.h"
 
@@ -75,9 +77,25 @@ void Session::start_requests(SlotMask slots) {
   context_.prefetcher.read_log(process_.id);
   slots &= ~busy_slots_;
   busy_slots_ |= slots;
+  absl::InlinedVector<std::pair<int32_t, size_t>, kSlotCount> order;
+  const uint32_t base_serial = last_serial_;
   for (; slots != 0; slots &= slots - 1) {
-    executor_.spawn(serve_slot(shared_from_this(), std::countr_zero(slots)));
+    const size_t index = std::countr_zero(slots);
+    last_serial_ = header_.slots[index].serial;
+    order.emplace_back(static_cast<int32_t>(last_serial_ - base_serial), index);
   }
+  std::ranges::sort(order);
+  for (const auto& [serial, index] : order) executor_.spawn(serve_slot(shared_from_this(), index));
+}
+
+std::shared_ptr<ChainedWrite> Session::link_request(const Request& request, size_t index) {
+  std::shared_ptr<ChainedWrite> link;
+  if (request.is_chained != 0) {
+    const bool has_predecessor = request.predecessor > 0 && request.predecessor <= kSlotCount;
+    link =
+        std::make_shared<ChainedWrite>(has_predecessor ? links_[request.predecessor - 1] : nullptr);
+  }
+  return links_[index] = link;
 }
 
 // A client that finds the lease expired sends a request, so renewals need no notification.
@@ -89,9 +107,13 @@ void Session::publish_lease() {
 Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   Slot& slot = header_.slots[index];
   const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
-  const Reply reply = co_await handle_request(context_, copy_request(slot),
-                                              buffer.subspan(buffer.size() / kSlotCount * index))
-                          .bind_process(process_);
+  const Request request = copy_request(slot);
+  const std::shared_ptr<ChainedWrite> link = link_request(request, index);
+  const Reply reply =
+      co_await handle_request(context_, request, buffer.subspan(buffer.size() / kSlotCount * index),
+                              link.get())
+          .bind_process(process_);
+  if (link) link->finish(/*is_stored=*/false);
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();

@@ -7,6 +7,7 @@
 #include "frontend/ipc/mirror_writer.h"
 #include "frontend/ipc/request_handler.h"
 #include "frontend/ipc/session_budget.h"
+#include "fs/io/chained_write.h"
 #include "runtime/executor/io_thread.h"
 
 namespace mayfly::ipc {
@@ -31,6 +32,7 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   bool poll_events() override;
   void end_polling() override;
   void start_requests(SlotMask slots);
+  std::shared_ptr<ChainedWrite> link_request(const Request& request, size_t index);
   void publish_lease();
   Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
   Task<> end_session(std::shared_ptr<Session> self);
@@ -47,6 +49,8 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
 
   // Used on the executor.
   SlotMask busy_slots_ = 0;
+  uint32_t last_serial_ = 0;
+  std::array<std::shared_ptr<ChainedWrite>, kSlotCount> links_;  ///< Of each slot's last request.
   Condition slot_finished_;
 };
 

@@ -327,10 +327,10 @@ class ClusterFileSystem final : public FileSystem {
     co_return co_await run_operation(search_data, std::ref(*file), range);
   }
 
-  Task<Status> write_file(FileHandle handle, uint64_t offset,
-                          std::span<const std::byte> bytes) override {
+  Task<Status> write_file(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                          ChainedWrite* link) override {
     return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
-                                WriteFilter());
+                                WriteFilter{.link = link});
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,

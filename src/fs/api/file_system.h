@@ -20,6 +20,7 @@
 namespace mayfly {
 
 struct AppendCall;
+class ChainedWrite;
 
 /// An open file of this node.
 using FileHandle = Id<struct FileHandleTag, uint64_t>;
@@ -217,9 +218,11 @@ class FileSystem {
   /// a file that did not change during the call.
   virtual Task<Result<DataMap>> find_data(FileId file, ByteRange range) = 0;
 
-  /// Succeeds once two nodes hold all of `bytes`, which must stay valid until then.
+  /// Succeeds once two nodes hold all of `bytes`, which must stay valid until then. With
+  /// `link`, it fails with ECANCELED and stores nothing if the preceding piece fails.
   virtual Task<Status> write_file(FileHandle handle, uint64_t offset,
-                                  std::span<const std::byte> bytes) = 0;
+                                  std::span<const std::byte> bytes,
+                                  ChainedWrite* link = nullptr) = 0;
 
   /// As `write_file`, but changes only the offsets in `mask`, which starts at or before `offset`.
   virtual Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,

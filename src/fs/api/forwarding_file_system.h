@@ -139,9 +139,9 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<DataMap>> find_data(FileId file, ByteRange range) override {
     return target_.find_data(file, range);
   }
-  Task<Status> write_file(FileHandle handle, uint64_t offset,
-                          std::span<const std::byte> bytes) override {
-    return target_.write_file(handle, offset, bytes);
+  Task<Status> write_file(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                          ChainedWrite* link) override {
+    return target_.write_file(handle, offset, bytes, link);
   }
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {

@@ -79,9 +79,11 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return call_after_writes(file, &FileSystem::find_data, file, range);
   }
 
-  Task<Status> write_file(FileHandle handle, uint64_t offset,
-                          std::span<const std::byte> bytes) override {
-    if (queues_.get_file(handle) == FileId()) return get_target().write_file(handle, offset, bytes);
+  Task<Status> write_file(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                          ChainedWrite* link) override {
+    if (queues_.get_file(handle) == FileId())
+      return get_target().write_file(handle, offset, bytes, link);
+    // Without `link`, the next piece waits for the return of this call.
     return queues_.add_write(handle, offset, bytes);
   }
 

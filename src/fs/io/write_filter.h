@@ -5,11 +5,14 @@
 
 namespace mayfly {
 
+class ChainedWrite;
+
 /// Restricts the bytes that a write replaces. It is kept across attempts.
 struct WriteFilter {
   const ByteMask* mask = nullptr;                            ///< Null selects all bytes.
   std::optional<std::span<const std::byte>> expected_bytes;  ///< See `WriteCondition`.
   bool may_have_stored = false;
+  ChainedWrite* link = nullptr;  ///< Excludes `mask` and `expected_bytes`.
 
   bool is_valid_for(size_t length) const {
     return !has_checksum() || expected_bytes->size() == length;

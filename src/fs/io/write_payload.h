@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/io/chained_write.h"
 #include "fs/io/transfer_memory.h"
 #include "replication/requests/shard_client.h"
 
@@ -9,8 +10,8 @@ namespace mayfly {
 class WritePayload final : public RequestPayload {
  public:
   WritePayload(TransferMemory& memory, BlockList& blocks, uint64_t offset,
-               std::span<const std::byte> bytes)
-      : memory_(memory), blocks_(blocks), offset_(offset), bytes_(bytes) {}
+               std::span<const std::byte> bytes, ChainedWrite* link = nullptr)
+      : memory_(memory), blocks_(blocks), offset_(offset), bytes_(bytes), link_(link) {}
 
   Task<> load_data() override {
     if (memory_.has_uncharged_writes())
@@ -27,11 +28,16 @@ class WritePayload final : public RequestPayload {
     credit_ = {};
   }
 
+  void record_attempt(const RequestHeader& header) override {
+    if (link_ != nullptr) link_->record_request(header.shard, header.id);
+  }
+
  private:
   TransferMemory& memory_;
   BlockList& blocks_;
   const uint64_t offset_;
   const std::span<const std::byte> bytes_;
+  ChainedWrite* const link_;
   Credit credit_;
 };
 

@@ -39,26 +39,16 @@ Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
   activity.changed.notify_all();
 }
 
-/// Without `bytes`, `piece` becomes a hole.
-Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
-                         std::span<const std::byte> bytes, WriteFilter filter, RequestScope scope,
-                         bool may_use_reserve = false) {
+/// Sends `request`, whose range is `piece`. `scope` has its payload.
+Task<Status> send_write(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
+                        WriteData& request, RequestScope scope) {
   MAYFLY_CHECK(file.activity->mutation_count > 0);  // A truncate must wait for this write.
-  const uint64_t offset = piece.begin;
   const ShardId shard = piece.shard;
   progress.end = piece.end;
-  WriteData request{{{file.get_id(), offset, progress.end}}};
-  request.may_use_reserve = may_use_reserve;
-  if (offset < client.node.layout.chunk_size && !piece.is_in_local_range) {
-    request.progress = progress;
-    request.announcement = make_announcement(file);
-  }
-  if (filter.mask != nullptr || filter.expected_bytes) {
-    co_await RunUnlocked([&] { filter.apply_to(request); },
-                         filter.mask != nullptr && bytes.size() >= kMinBulkBytes);
-  }
-  WritePayload payload(client.memory, request.update.blocks, offset, bytes);
-  scope.payload = &payload;
+  const bool is_beside_inode =
+      piece.begin < client.node.layout.chunk_size && !piece.is_in_local_range;
+  request.progress = is_beside_inode ? std::optional(progress) : std::nullopt;
+  request.announcement = is_beside_inode ? make_announcement(file) : std::nullopt;
   Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
   file.activity->record_change({piece.begin, piece.end});
   if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_write_forgotten")) {
@@ -76,6 +66,21 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
     record_unpublished_write(client, file.get_activity(), progress);
   if (*reply) file.update_inode(**std::move(reply));
   co_return {};
+}
+
+/// Without `bytes`, `piece` becomes a hole.
+Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
+                         std::span<const std::byte> bytes, WriteFilter filter, RequestScope scope,
+                         bool may_use_reserve = false) {
+  WriteData request{{{file.get_id(), piece.begin, piece.end}}};
+  request.may_use_reserve = may_use_reserve;
+  if (filter.mask != nullptr || filter.expected_bytes) {
+    co_await RunUnlocked([&] { filter.apply_to(request); },
+                         filter.mask != nullptr && bytes.size() >= kMinBulkBytes);
+  }
+  WritePayload payload(client.memory, request.update.blocks, piece.begin, bytes);
+  scope.payload = &payload;
+  co_return co_await send_write(client, file, progress, piece, request, scope);
 }
 
 /// The caller has registered the node, and holds a `MutationGuard`.
@@ -113,6 +118,52 @@ Task<Status> prepare_write(Client& client, FileState& file, FileRange range, Req
                                        file.inode.chunk_limit));
   record_write_range(client.node.layout, *file.activity, range);
   co_return {};
+}
+
+/// Stores `bytes` after the predecessor of `link`. It waits without a `MutationGuard`, since the
+/// predecessor may be waiting for a truncate. The caller has registered the node.
+Task<Status> write_chained_data(Client& client, FileState& file, FileRange range,
+                                std::span<const std::byte> bytes, ChainedWrite& link,
+                                RequestScope scope) {
+  // An uncharged write must not keep its blocks, and nothing notifies it of that change.
+  constexpr Duration kReleaseInterval = 100ms;
+  const Executor& executor = client.node.executor;
+  link.record_admission();
+  WriteData request{{range}};
+  WritePayload payload(client.memory, request.update.blocks, range.begin, bytes, &link);
+  if (!client.memory.has_uncharged_writes()) co_await payload.load_data();
+  for (bool was_refused = false;; payload.release_data()) {
+    CO_RETURN_IF_ERROR(
+        co_await prepare_write(client, file, range, scope, /*defers_announcement=*/true));
+    const std::vector<ChunkPiece> pieces =
+        ChunkMap{client.node.layout, range.file, file.inode.local_range}.split_range(range.begin,
+                                                                                     range.end);
+    const ChainedWrite::State state = link.get_predecessor_state();
+    if (state == ChainedWrite::State::kFailed) co_return Error{ECANCELED};
+    request.predecessor.reset();
+    if (pieces.size() == 1 && !was_refused)
+      request.predecessor = link.find_predecessor_request(pieces.front().shard);
+    if (state != ChainedWrite::State::kStored && !request.predecessor) {
+      if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
+      co_await link.wait_for_predecessor(executor.get_time() + kReleaseInterval);
+      continue;
+    }
+    const MutationGuard guard(file);
+    if (pieces.size() > 1) {
+      request.update.blocks.clear();
+      WriteFilter filter;
+      co_return co_await write_chunks(client, file, file.inode.generation, range.begin, bytes,
+                                      filter, /*is_ordered=*/true, scope);
+    }
+    RequestScope payload_scope = scope;
+    payload_scope.payload = &payload;
+    const WriteProgress progress{.generation = file.inode.generation,
+                                 .mtime_ns = executor.get_wall_time_ns()};
+    const Status status =
+        co_await send_write(client, file, progress, pieces.front(), request, payload_scope);
+    if (status.get_code() != ECANCELED || !request.predecessor) co_return status;
+    was_refused = true;
+  }
 }
 
 /// The caller has registered the node, and holds a `MutationGuard`.
@@ -261,12 +312,18 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
     return ordered_ends != nullptr && range.end > file.get_attributes().size &&
            !is_bug_planted("extending_writes_unordered");
   };
-  while (needs_ordering() && std::ranges::count(*ordered_ends, offset) > 0) {
+  const bool has_pending_predecessor =
+      filter.link != nullptr &&
+      filter.link->get_predecessor_state() != ChainedWrite::State::kStored;
+  while (!has_pending_predecessor && needs_ordering() &&
+         std::ranges::count(*ordered_ends, offset) > 0) {
     if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
     co_await activity.changed.wait(scope.deadline.get_earliest_time());
     CO_RETURN_IF_ERROR(
         co_await prepare_write(client, file, range, scope, /*defers_announcement=*/true));
   }
+  if (filter.link != nullptr)
+    co_return co_await write_chained_data(client, file, range, bytes, *filter.link, scope);
   const MutationGuard guard(file);
   co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, filter,
                                   needs_ordering(), scope);

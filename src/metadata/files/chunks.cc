@@ -117,6 +117,11 @@ Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteD
       break;
     }
   }
+  // Mutations commit in their order, so the predecessor is then in every copy that has this write.
+  if (request.predecessor && !find_stored_result(shard.get_store(), *request.predecessor) &&
+      !is_bug_planted("write_overtakes_predecessor")) {
+    co_return refuse_write(operation);
+  }
   if (requires_hole(request) && has_stored_bytes(shard.get_store(), range))
     co_return refuse_write(operation);
   if (!request.mask && (!request.condition || requires_hole(request)))

@@ -299,6 +299,8 @@ struct WriteData {
   bool may_use_reserve = false;  ///< It is admitted like an overwrite, although it adds data.
   std::optional<DataCondition> condition;  ///< Unless it holds, the request fails with ECANCELED.
   std::optional<SyncReport> announcement;  ///< Only with `progress`. It saves an `AddWriter`.
+  /// Unless the shard has executed this write, the request fails with ECANCELED.
+  std::optional<RequestId> predecessor;
 
   bool is_valid() const { return (!mask && !condition) || count_data_bytes() <= kMaxIoSize; }
   Space estimate_space() const {

@@ -95,6 +95,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
         const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;
         options.deadline = std::min(options.deadline, context_.executor.get_time() + timeout);
       }
+      if (scope.payload) scope.payload->record_attempt(header);
       Result<Encoded> reply =
           co_await send_attempt(*server, traits, encode_attempt(header), options,
                                 scope.is_batched && header.attempt == 0);

@@ -22,6 +22,8 @@ class RequestPayload {
   virtual bool is_loaded() const = 0;
   /// May free the data. Precedes each wait for another attempt.
   virtual void release_data() = 0;
+  /// Precedes the sending of each attempt, without a suspension in between.
+  virtual void record_attempt(const RequestHeader& header) = 0;
 
  protected:
   ~RequestPayload() = default;

@@ -180,10 +180,10 @@ class WatchingFileSystem final : public ForwardingFileSystem {
                : get_target().open_file(file, options);
   }
 
-  Task<Status> write_file(FileHandle handle, uint64_t offset,
-                          std::span<const std::byte> bytes) override {
+  Task<Status> write_file(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                          ChainedWrite* link) override {
     return run_write(handle, offset, !bytes.empty(),
-                     [=, this] { return get_target().write_file(handle, offset, bytes); });
+                     [=, this] { return get_target().write_file(handle, offset, bytes, link); });
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,

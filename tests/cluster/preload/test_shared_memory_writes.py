@@ -283,6 +283,22 @@ def test_watcher_without_the_library_misses_no_write_after_its_read(client, dire
             assert paths[0].read_bytes() == b"x" * count
 
 
+def write_long_file(data):
+    descriptor = os.open("file", os.O_WRONLY)
+    return write_with_count(os.write, descriptor, data)
+
+
+def test_long_first_write_bypasses_the_kernel_and_raises_an_event(start_store):
+    store, data = start_store(3, "--memory", "2G"), random.Random(1).randbytes(9 * MIB + 1)
+    (store.mounts[0] / "file").touch()
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client, \
+            open(add_watch(store.mounts[0]), "rb") as instance:
+        assert client.call(write_long_file, data) == (len(data), 0)
+        assert take_events(instance.fileno())
+    is_intact = (store.mounts[1] / "file").read_bytes() == data
+    assert is_intact
+
+
 def test_preloaded_watcher_gets_an_event_for_each_write(start_store):
     mount = start_store(2).mounts[0]
     with Client(mount, PRELOAD_PREFIX) as writer, Client(mount, PRELOAD_PREFIX) as watcher:

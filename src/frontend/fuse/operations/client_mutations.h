@@ -14,6 +14,7 @@ struct ClientWrite {
   uint32_t epoch = 0;  ///< The handle's, as far as the client knows.
   uint64_t offset = 0;
   std::span<const std::byte> bytes;
+  ChainedWrite* link = nullptr;  ///< Of a piece of a long write. It is finished once it is stored.
 };
 
 struct ClientWriteResult {

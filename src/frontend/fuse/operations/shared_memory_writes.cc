@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "fs/io/chained_write.h"
+
 namespace mayfly {
 
 Task<Result<ClientWriteResult>> SharedMemoryWrites::write_bytes(ClientWrite write) {
@@ -49,7 +51,9 @@ Task<Status> SharedMemoryWrites::store_bytes(KernelFile file, const ClientWrite&
   };
   file.is_direct = true;
   CO_RETURN_IF_ERROR(co_await page_cache_.begin_write(file, write.offset, write.bytes));
-  const Status status = co_await file_system_.write_file(file.handle, write.offset, write.bytes);
+  const Status status =
+      co_await file_system_.write_file(file.handle, write.offset, write.bytes, write.link);
+  if (write.link != nullptr) write.link->finish(status.is_ok());
   if (status) {
     files_.get_writers().add_writer(file.handle, write.process);
   } else {
