@@ -851,6 +851,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The roofline of one daemon](node-roofline.md)
 - [Status, the job summary and the node check](operation.md)
 - [Launchers other than srun and Open MPI](other-launchers.md)
+- [Staging in `mayfly status`](staging-status.md)
 - [Workers that exceed the job's memory](out-of-memory.md)
 - [Overlapped stage-in: pending records at the primaries](overlapped-stage-in.md)
 - [Overlapped stage-out: precopies in one hidden directory](overlapped-stage-out.md)

@@ -15,6 +15,7 @@
 #include "runtime/tcp/address.h"
 #include "staging/job/discarded_paths.h"
 #include "staging/job/job_ending.h"
+#include "staging/transfer/staging_activity.h"
 
 namespace mayfly {
 
@@ -117,6 +118,7 @@ struct NodeReport {
   /// The shards that the view calls protected, although this node's failed disk holds a copy.
   uint32_t failed_copy_count = 0;
   TrafficCounters counters;
+  StagingActivity staging;
   std::vector<FileId> damaged_files;  ///< A few of them. Two nodes report each.
 };
 

@@ -306,6 +306,7 @@ class DataServer {
         .unavailable_shard_count =
             view.count_shards(ShardState::kWaiting) + view.count_shards(ShardState::kLost),
         .counters = node_->get_counters()};
+    report.staging = staging_->get_activity();
     if (request.lists_damaged_files)
       report.damaged_files = node_->list_damaged_files(kMaxDamagedFileCount);
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {

@@ -276,6 +276,9 @@ class ArgumentParser {
     app.add_flag("--all", arguments_.lists_all_nodes, "List every node of a large store");
     CLI::Option* watch =
         app.add_flag("--watch", arguments_.watches_status, "Repeat until the store is torn down");
+    app.add_flag("--backlog", arguments_.measures_backlog,
+                 "List the job's results, and count those that are not yet in the archive")
+        ->excludes(watch);
     add_parsed_option(app, "--interval", "DURATION", arguments_.watch_interval, parse_duration,
                       "Time between two updates (default: 1s)")
         ->needs(watch);

@@ -51,6 +51,7 @@ struct Arguments {
   std::vector<std::string> summary_paths;
   bool prints_json = false;
   bool lists_all_nodes = false;
+  bool measures_backlog = false;
   bool watches_status = false;
   Duration watch_interval = 1s;
   std::optional<NodeId> endpoint_rank;

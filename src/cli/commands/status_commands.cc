@@ -6,13 +6,16 @@
 
 #include "cli/commands/staging_commands.h"
 #include "cli/job/status_poller.h"
+#include "cli/output/staging_status.h"
 #include "cli/output/status_formats.h"
 #include "cli/output/status_table.h"
 #include "cli/output/text_output.h"
 #include "cli/output/traffic_totals.h"
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
+#include "staging/job/job_client.h"
 #include "staging/transfer/progress.h"
+#include "staging/transfer/rotating_channel.h"
 
 namespace mayfly {
 namespace {
@@ -45,10 +48,32 @@ class RateMeter {
   std::optional<TimePoint> time_;
 };
 
+/// Lists the directories of the job's stage-outs.
+Result<Backlog> measure_backlog(const StoreAccess& store) {
+  constexpr Duration kPlanQueryTimeout = 5s;
+  const DaemonConnector connector = make_daemon_connector(store);
+  ASSIGN_OR_RETURN(const StageOutPlan plan, staging::RotatingChannel(connector).call_daemon(
+                                                staging::QueryPlan{}, kPlanQueryTimeout));
+  std::optional<Backlog> backlog;
+  for (const Transfer& transfer : plan.transfers) {
+    if (transfer.direction != Direction::kStageOut || transfer.is_checkpoint) continue;
+    staging::OpenJob request{.transfer = transfer, .mode = staging::JobMode::kBacklog};
+    request.transfer.is_fallback = true;  // A background pass occupies the other pools.
+    ASSIGN_OR_RETURN(const staging::Totals totals, staging::run_job(connector, request, {}));
+    if (!backlog) backlog.emplace();
+    backlog->closed_file_count += totals.copied_file_count;
+    backlog->closed_bytes += totals.copied_bytes;
+    backlog->open_file_count += totals.open_file_count;
+    backlog->failure_count += totals.failure_count - totals.open_file_count;
+  }
+  if (!backlog) return Error{EINVAL, "--backlog needs a running `mayfly run` with --stage-out"};
+  return *backlog;
+}
+
 std::string format_status(const Arguments& arguments, const StoreStatus& status,
                           const std::string& rates = "") {
   if (arguments.prints_json) return format_status_json(status);
-  return format_status_overview(status) + rates + "\n" +
+  return format_status_overview(status) + format_staging_lines(status) + rates + "\n" +
          format_node_table(status, arguments.lists_all_nodes);
 }
 
@@ -73,7 +98,11 @@ Status watch_status(const Arguments& arguments, const StoreAccess& store) {
 Status print_status(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
   if (arguments.watches_status) return watch_status(arguments, store);
-  return print_text(format_status(arguments, query_store_status(store)));
+  StoreStatus status = query_store_status(store);
+  if (arguments.measures_backlog) {
+    ASSIGN_OR_RETURN(status.backlog, measure_backlog(store));
+  }
+  return print_text(format_status(arguments, status));
 }
 
 Status print_metrics(const Arguments& arguments) {

@@ -4,6 +4,8 @@
 #include <absl/strings/str_replace.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/output/staging_status.h"
+
 namespace mayfly {
 namespace {
 
@@ -146,6 +148,21 @@ std::string format_status_json(const StoreStatus& status) {
   for (const DomainStatus& domain : status.domains) {
     object["domains"].push_back(
         {{"name", domain.name}, {"ranks", domain.ranks}, {"voters", domain.voter_count}});
+  }
+  object["staging"] = Json::array();
+  for (const TransferStatus& transfer : list_transfers(status)) {
+    object["staging"].push_back(
+        {{"kind", transfer.kind},
+         {"path", transfer.store_path.empty() ? Json() : Json(transfer.store_path)},
+         {"copied_bytes", transfer.copied_bytes},
+         {"remaining_seconds",
+          transfer.remaining_seconds ? Json(*transfer.remaining_seconds) : Json()}});
+  }
+  if (const std::optional<Backlog>& backlog = status.backlog) {
+    object["backlog"] = {{"closed_files", backlog->closed_file_count},
+                         {"closed_bytes", backlog->closed_bytes},
+                         {"open_files", backlog->open_file_count},
+                         {"failures", backlog->failure_count}};
   }
   for (const NodeStatus& node : status.nodes) {
     const NodeDescription& description = node.description;

@@ -32,6 +32,14 @@ struct NodeStatus {
   bool has_replied() const { return state < NodeState::kUnreachable; }
 };
 
+/// The files of the job's stage-outs that have no current copy in the archive.
+struct Backlog {
+  uint64_t closed_file_count = 0;
+  uint64_t closed_bytes = 0;
+  uint64_t open_file_count = 0;
+  uint64_t failure_count = 0;
+};
+
 struct StoreStatus {
   StoreState state = StoreState::kUnavailable;
   Epoch epoch;
@@ -44,6 +52,7 @@ struct StoreStatus {
   DomainSource domain_source = DomainSource::kBlocks;
   std::vector<DomainStatus> domains;
   size_t voter_count = 0;
+  std::optional<Backlog> backlog;  ///< Only with --backlog.
 
   /// Returns a domain whose loss would leave no majority of the voters, or null.
   const DomainStatus* find_quorum_domain() const;

@@ -169,7 +169,7 @@ class Precopier final : public Copier {
     if (source.get_code() == kFileNotClosed && job_.pass.must_copy_all_files) {
       co_return co_await copy_open_file(batch, entry);
     }
-    if (source.get_code() == kFileNotClosed) {
+    if (source.get_code() == kFileNotClosed && job_.mode != JobMode::kBacklog) {
       // Only a file that has been closed or synced before holds a result that is not saved.
       const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
       if (attributes && attributes->sync_count == 0) co_return skipped;

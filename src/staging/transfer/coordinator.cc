@@ -259,6 +259,20 @@ Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_restartable_job(const 
   return job;
 }
 
+std::vector<TransferActivity> Coordinator::list_transfers() const {
+  std::vector<TransferActivity> transfers;
+  for (const auto& [attempt, coordinated] : jobs_) {
+    const Job& job = coordinated->root_.get_job();
+    const bool is_copying_pass =
+        job.mode == JobMode::kPrecopy && coordinated->progress_.opened_file_count != 0;
+    if (coordinated->outcome_ || (job.mode != JobMode::kCopy && !is_copying_pass)) continue;
+    transfers.push_back({job.transfer.direction == Direction::kStageIn, is_copying_pass,
+                         job.transfer.store_path, coordinated->progress_,
+                         (environment_.executor.get_time() - coordinated->start_time_) / 1ns});
+  }
+  return transfers;
+}
+
 Task<> Coordinator::run_and_remove_job(AttemptId root_attempt) {
   co_await jobs_.at(root_attempt)->supervise_job();
   jobs_.erase(root_attempt);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "staging/transfer/session_messages.h"
+#include "staging/transfer/staging_activity.h"
 #include "staging/transfer/worker.h"
 
 namespace mayfly::staging {
@@ -50,6 +51,7 @@ class CoordinatedJob {
   const std::vector<AttemptId> earlier_root_attempts_;
   const std::vector<std::string> selected_paths_;
   const JobBody body_;
+  const TimePoint start_time_ = environment_.executor.get_time();
   bool has_ended_ = false;
   bool is_polled_ = false;
   bool is_cancellation_requested_ = false;
@@ -78,6 +80,9 @@ class Coordinator {
   /// As `open_job`, for a client that can turn to another daemon. The job fails, or is refused with
   /// EAGAIN, if it needs the archive and that hangs on this node alone.
   Result<std::shared_ptr<CoordinatedJob>> open_restartable_job(const OpenJob& request);
+
+  /// Lists the running copies, and the background passes that have found a file to copy.
+  std::vector<TransferActivity> list_transfers() const;
 
  private:
   Task<> run_and_remove_job(AttemptId root_attempt);

@@ -21,12 +21,12 @@ double to_seconds(Duration duration) {
   return std::chrono::duration<double>(std::max<Duration>(duration, 1ms)).count();
 }
 
+}  // namespace
+
 std::string format_time_left(double seconds) {
   const auto total = static_cast<uint64_t>(std::min(seconds, 1e9));
   return fmt::format("{}:{:02}:{:02}", total / 3600, total / 60 % 60, total % 60);
 }
-
-}  // namespace
 
 std::string format_bytes(double byte_count) {
   constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB"};

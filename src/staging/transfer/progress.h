@@ -26,6 +26,9 @@ struct Progress {
 /// `elapsed`, or 0 before it has a rate.
 double estimate_remaining_seconds(const Progress& progress, Duration elapsed);
 
+/// Returns a text such as "0:01:30".
+std::string format_time_left(double seconds);
+
 /// Returns a text such as "1.5 GiB".
 std::string format_bytes(double byte_count);
 

@@ -13,10 +13,12 @@ namespace {
 
 class Session final : public StagingSession {
  public:
-  Session(const StagingEnvironment& environment, Coordinator& coordinator, PlanGuard& plan_guard,
-          const NodeQueries& queries, FileSystem& application_file_system)
+  Session(const StagingEnvironment& environment, Coordinator& coordinator,
+          ImportServer& import_server, PlanGuard& plan_guard, const NodeQueries& queries,
+          FileSystem& application_file_system)
       : environment_(environment),
         coordinator_(coordinator),
+        import_server_(import_server),
         plan_guard_(plan_guard),
         queries_(queries),
         application_file_system_(application_file_system) {}
@@ -34,7 +36,7 @@ class Session final : public StagingSession {
       co_return encode(co_await plan_guard_.renew_plan(std::move(*renewal))).bytes;
     }
     if (auto* import = std::get_if<ImportRequest>(&*decoded)) {
-      co_return co_await serve_import_request(environment_, std::move(*import));
+      co_return co_await import_server_.serve_import_request(std::move(*import));
     }
     if (const auto* advance = std::get_if<AdvanceDrain>(&*decoded)) {
       co_return encode(co_await plan_guard_.get_drain().advance_drain(*advance)).bytes;
@@ -64,6 +66,7 @@ class Session final : public StagingSession {
 
   const StagingEnvironment& environment_;
   Coordinator& coordinator_;
+  ImportServer& import_server_;
   PlanGuard& plan_guard_;
   const NodeQueries& queries_;
   FileSystem& application_file_system_;
@@ -91,6 +94,7 @@ struct StagingService::Components {
   const StagingEnvironment environment;
   staging::Worker worker{environment};
   staging::Coordinator coordinator{environment, worker};
+  staging::ImportServer import_server{environment};
   staging::PlanGuard plan_guard{environment, worker, coordinator};
   staging::NodeQueries queries{environment, plan_guard};
   std::unique_ptr<FileSystem> result_restorer = staging::create_result_restorer(environment);
@@ -116,14 +120,18 @@ bool StagingService::has_stage_out_plan() const { return components_->plan_guard
 
 bool StagingService::has_job() const { return components_->plan_guard.get_plan().has_value(); }
 
+StagingActivity StagingService::get_activity() const {
+  return {components_->coordinator.list_transfers(), components_->import_server.get_activity()};
+}
+
 void StagingService::record_job_event(JobEvent event) {
   components_->plan_guard.record_event(event);
 }
 
 std::unique_ptr<StagingSession> StagingService::open_session() {
   return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
-                                            components_->plan_guard, components_->queries,
-                                            get_application_file_system());
+                                            components_->import_server, components_->plan_guard,
+                                            components_->queries, get_application_file_system());
 }
 
 }  // namespace mayfly

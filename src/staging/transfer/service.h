@@ -4,6 +4,7 @@
 #include <string>
 
 #include "staging/transfer/environment.h"
+#include "staging/transfer/staging_activity.h"
 
 namespace mayfly {
 
@@ -35,6 +36,8 @@ class StagingService {
 
   /// As `has_stage_out_plan`, but a plan without transfers counts too.
   bool has_job() const;
+
+  StagingActivity get_activity() const;
 
   void record_job_event(JobEvent event);
 
