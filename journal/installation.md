@@ -55,6 +55,12 @@ The sources use none, and the main job runs under the real 2.28 loader in `test_
 
 Apptainer passes `LD_PRELOAD` on, so two bind mounts suffice. I first took a missing shared-memory session for the container's fault; the probe had only written 4 bytes, which opens none.
 
+## Spack
+
+Tested once, by hand, with Spack 1.3.0.dev0; CI has no Spack. The recipe concretizes with no external package but the compiler and glibc. `spack install` then built it with Clang 19 against
+externals (Debian's libraries, and libfuse 3.18.2 of conda-forge), and that prefix ran the main job as an ordinary user. No dependency was built by Spack, whose source archives were out of reach.
+My first limit, libfuse up to 3.16, did not concretize: Spack has deprecated every version before 3.18.
+
 ## The man page and completion
 
 A generator visits the CLI11 definitions at build time. `help2man` was only considered: it reads one

@@ -1,0 +1,3 @@
+repo:
+  namespace: mayfly
+  api: v2.0
