@@ -16,6 +16,7 @@ On a site with MPICH, `mpirun` is Hydra, which rejects Open MPI's options. Other
 ## Not done
 
 - An install of `flux-core` from conda-forge gave no environment, so Flux is untested. So is PALS, which is not public.
+- From 23.11, Slurm starts the `srun` of `mpirun` with `--external-launcher`. Debian 12 and conda-forge have only 22.05, so that is untested.
 - `run` cannot ask whether its Slurm job has `--no-kill`. In Slurm's source, `kill_on_node_fail` is in the submitted description and in the controller's record, but in no reply to a client.
   The batch script and the submit line would allow a guess.
 

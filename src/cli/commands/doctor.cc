@@ -8,6 +8,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include "base/enterprise_kernel.h"
 #include "cli/commands/preload.h"
 #include "cli/output/text_output.h"
 #include "cluster/placement/view.h"
@@ -124,6 +125,17 @@ Finding check_preload_library() {
   if (library) return {*library};
   return {library.get_error().to_string() + "; programs will use FUSE alone", Severity::kWarning,
           "install bin/ and lib/ under one prefix whose path has no space or colon"};
+}
+
+Finding check_enterprise_kernel(const EnterpriseKernel& kernel) {
+  const std::string description =
+      fmt::format("Enterprise Linux {}, build {}", kernel.major_release, kernel.build);
+  const uint32_t fixed_build = kernel.major_release == 8 ? 535 : 338;
+  if (kernel.major_release > 9 || kernel.build >= fixed_build) return {description};
+  return {
+      description + ": an open with O_TRUNC can deadlock with an invalidation by the daemon",
+      Severity::kWarning,
+      fmt::format("ask an administrator for build {} or later, as in 8.10 and 9.3", fixed_build)};
 }
 
 Finding check_yama() {
@@ -283,6 +295,8 @@ class Doctor {
     add_finding("S3", check_s3_endpoint(options_.settings));
     add_finding("preload", check_preload_library());
     add_finding("Yama", check_yama());
+    if (const std::optional<EnterpriseKernel> kernel = find_enterprise_kernel())
+      add_finding("kernel", check_enterprise_kernel(*kernel));
     add_finding("launcher", check_launcher(options_));
     // One write keeps the reports of several nodes apart.
     RETURN_IF_ERROR(print_text(fmt::format("{}:\n{}", get_local_host_name(), text_)));

@@ -37,6 +37,34 @@ def test_healthy_node_passes(store):
 
 
 @pytest.mark.parametrize(
+    "release, severity",
+    [
+        ("4.18.0-513.5.1.el8_9.x86_64", "WARN"),
+        ("4.18.0-553.el8_10.x86_64", "ok"),
+        ("5.14.0-284.11.1.el9_2.x86_64", "WARN"),
+        ("5.14.0-362.8.1.el9_3.x86_64", "ok"),
+        ("6.12.0-55.el10.x86_64", "ok"),
+    ],
+)
+def test_enterprise_kernel_with_the_truncate_deadlock_is_named(store, tmp_path, release, severity):
+    source = f"""
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <sys/utsname.h>
+        #include <unistd.h>
+
+        int uname(struct utsname* system) {{
+          const int result = syscall(SYS_uname, system);
+          strcpy(system->release, "{release}");
+          return result;
+        }}"""
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "uname.so", "-"],
+                   input=source, text=True, check=True)
+    store.environment["LD_PRELOAD"] = str(tmp_path / "uname.so")
+    assert run_doctor(store, "--disk", "0")["kernel"][0] == severity
+
+
+@pytest.mark.parametrize(
     "options, name, severity, expected_cause",
     [
         (["--memory", "1M"], "memory", "FAIL", "too small"),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/enterprise_kernel.h"
 #include "base/kernel_version.h"
 #include "frontend/fuse/mount/task_timeout.h"
 
@@ -16,7 +17,13 @@ constexpr size_t kBatchPageCount = 64;
 
 /// Before Linux 6.16, a writeback can outlast its page. A read of that page waits for the reply.
 bool can_writeback_outlast_page() { return !is_kernel_at_least("6.16"); }
-Duration get_reference_timeout() { return can_writeback_outlast_page() ? 100ms : 10s; }
+
+/// Enterprise Linux 10 has the writeback of 6.16 from build 249, according to its changelog.
+Duration get_reference_timeout() {
+  static const std::optional<EnterpriseKernel> kernel = find_enterprise_kernel();
+  const bool has_backport = kernel && kernel->major_release == 10 && kernel->build >= 249;
+  return can_writeback_outlast_page() && !has_backport ? 100ms : 10s;
+}
 
 }  // namespace
 
