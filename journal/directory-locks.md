@@ -34,3 +34,37 @@ up to 4 times there. Only the unlinks of 16 processes show a gain beyond that no
 | | 16 | 4.9, 8.1, 9.4, 8.0 | 20.6, 12.1, 18.3, 7.7 |
 
 A create and close make two calls between daemons instead of three. `MAYFLY_FAST_PATHS=never` gives the plain calls.
+
+## Many processes with few calls each
+
+On 16 machines with a round trip of 2 ms, the main job's removals took 12 to 27 ms each, one after another on each node. Its 64 processes
+a node make four calls each, and the library announced nothing before the 17th. Announced creates still held the lock for two round trips.
+
+| Change | Saves |
+|---|---|
+| Unlinks, and creates with `O_EXCL` or `O_TRUNC`, are announced from the first call, also by `fopen` | The lock over the network. It costs each such process a descriptor of the root, whose `opendir` no longer collects the times |
+| A probe replaces the first plain unlink in a directory: the unlink of a name of 256 bytes passes the kernel's checks, and the daemon refuses it | One serial unlink for each process, for two local requests |
+| A name that the kernel has never had gets a placeholder inode, so its unlink needs no lookup | 1 of 2 requests, and 1 of 4 round trips |
+| The process keeps a descriptor of the last directory, and checks its path in the mirror | One FUSE request for each directory of the path |
+| **Deferred creates**, below | The lock over the network |
+
+A create is deferred if the other announced calls of the node would wait 1 ms for it in total, by the mean duration of a create. The CREATE
+then fails with `EINPROGRESS`, after the kernel has checked permissions, applied the umask and found a free descriptor. An ioctl creates the
+file without the lock, and a second `open` gets its handle. That costs three more FUSE requests. The two objections of the table above:
+
+- **A kill between the steps.** The kernel delays the exit for the ioctl, so no create follows the reaping. The release of the root's descriptor
+  then marks the file as partial, unless a successor has written or truncated it.
+- **Another local process opens the name between them.** The second `open` lacks `O_EXCL`. Its LOOKUP finds either this very file, whose OPEN
+  gets the handle, or nothing, whatever the name is by then. In the first case no `IN_CREATE` is raised.
+
+Four daemons, 256 processes, one directory, files of 3,901 bytes; seconds, one run each at a load average of 120 on 32 cores:
+
+| | Before | After |
+|---|---|---|
+| Round trip of 2 ms, 4 files a process: create, write, close | 2.20 | 0.53 |
+| Remove them from another node | 2.41 | 0.31 |
+| No delay, 32 files a process: create, write, close | 4.76 | 2.65 |
+| Remove them | 1.48 | 1.27 |
+
+Batching the mutations for one peer was not built. The 64 calls that a node now has in flight spread over 256 peers, so a batch would almost
+always hold one, and frames that do meet on a connection already share a system call.

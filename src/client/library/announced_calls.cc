@@ -1,5 +1,6 @@
 #include "client/library/announced_calls.h"
 
+#include <alloca.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -14,8 +15,8 @@
 namespace mayfly::client {
 namespace {
 
-/// So many calls are not announced: at first, which spares small tools a descriptor, and after an
-/// announcement that was of no use.
+/// So many calls are not announced after an announcement that was of no use. The first calls are
+/// announced, since each of a node's many processes may make only a few.
 constexpr uint32_t kPlainCallCount = 16;
 
 struct MountRoot {
@@ -24,15 +25,17 @@ struct MountRoot {
 };
 
 struct State {
-  WarmUp creates{kPlainCallCount};
-  WarmUp unlinks{kPlainCallCount};
+  WarmUp creates{kPlainCallCount, /*starts_warm=*/true};
+  WarmUp optional_creates{kPlainCallCount};  ///< Without O_EXCL and O_TRUNC, most find a file.
+  WarmUp unlinks{kPlainCallCount, /*starts_warm=*/true};
   Mutex mutex;
   std::array<MountRoot, 8> roots;
 };
 
 constinit State state;
 
-/// The directory of the thread's last unlink, if the kernel and its security modules allowed that.
+/// The directory of the thread's last unlink or probe, if the kernel and its security modules
+/// allowed that.
 [[gnu::tls_model("initial-exec")]] constinit thread_local InodeIdentity allowed_directory;
 
 [[gnu::constructor]] void register_fork_handler() {
@@ -52,9 +55,9 @@ PrivateDescriptor* get_root_descriptor(const MountEntry& mount) {
     if (root.device == mount.device) return root.descriptor;
     if (root.device != 0) continue;
     root.device = mount.device;
-    FileDescriptor opened(std::max(
-        call_kernel(SYS_openat, AT_FDCWD, get_mount_point(mount.device), O_DIRECTORY | O_CLOEXEC),
-        -1));
+    FileDescriptor opened(std::max(call_kernel(SYS_openat, AT_FDCWD, get_mount_point(mount.device),
+                                               kCommandDirectoryFlags | O_CLOEXEC),
+                                   -1));
     const std::optional<InodeIdentity> identity = identify_descriptor(opened.get());
     if (identity && identity->device == mount.device)
       root.descriptor = PrivateDescriptor::create(std::move(opened));
@@ -64,12 +67,16 @@ PrivateDescriptor* get_root_descriptor(const MountEntry& mount) {
 }
 
 /// Returns a negated errno value on failure.
-int announce_call(const MountEntry& mount, AnnouncedCall call, std::string_view name = {}) {
+int send_command(const MountEntry& mount, unsigned command, const void* argument) {
   PrivateDescriptor* const root = get_root_descriptor(mount);
   if (root == nullptr) return -EBADF;
-  std::ranges::copy(name, call.name.begin());
   return root->use_number(
-      [&](int number) { return call_kernel(SYS_ioctl, number, kAnnounceCallCommand, &call); });
+      [&](int number) { return call_kernel(SYS_ioctl, number, command, argument); });
+}
+
+int announce_call(const MountEntry& mount, AnnouncedCall call, std::string_view name = {}) {
+  std::ranges::copy(name, call.name.begin());
+  return send_command(mount, kAnnounceCallCommand, &call);
 }
 
 struct SplitPath {
@@ -108,12 +115,12 @@ std::optional<int> run_operation(auto operation) {
 
 /// Returns an O_PATH descriptor, or -1.
 FileDescriptor open_parent(int directory, std::string_view parent) {
-  std::array<char, PATH_MAX + 1> path;
-  *std::ranges::copy(parent, path.begin()).out = '\0';
-  return FileDescriptor(
-      std::max(call_kernel(SYS_openat, directory, parent.empty() ? "." : path.data(),
-                           O_PATH | O_DIRECTORY | O_CLOEXEC),
-               -1));
+  // A signal handler may have too little stack for PATH_MAX bytes.
+  auto* const path = static_cast<char*>(alloca(parent.size() + 1));
+  *std::ranges::copy(parent, path).out = '\0';
+  return FileDescriptor(std::max(call_kernel(SYS_openat, directory, parent.empty() ? "." : path,
+                                             O_PATH | O_DIRECTORY | O_CLOEXEC),
+                                 -1));
 }
 
 int unlink_in_parent(const SplitPath& path, int parent) {
@@ -123,9 +130,11 @@ int unlink_in_parent(const SplitPath& path, int parent) {
     return kUseMount;
   const InodeIdentity identity = {makedev(status.stx_dev_major, status.stx_dev_minor),
                                   status.stx_ino};
-  const bool is_announced = identity == allowed_directory &&
-                            identity.device == path.mount->device && !path.mount->is_read_only &&
-                            is_plain_mount(*path.mount, status);
+  const bool is_announced =
+      identity.device == path.mount->device && !path.mount->is_read_only &&
+      is_plain_mount(*path.mount, status) &&
+      (identity == allowed_directory ||
+       call_kernel(SYS_unlinkat, parent, kUnlinkProbeName.data(), 0) == -kUnlinkAllowed);
   const int announced =
       is_announced
           ? announce_call(*path.mount, {AnnouncedCall::Kind::kUnlink, identity.inode}, path.name)
@@ -139,25 +148,70 @@ int unlink_in_parent(const SplitPath& path, int parent) {
   return 0;
 }
 
+/// An `open` that the thread has announced.
+class AnnouncedCreate {
+ public:
+  AnnouncedCreate(const SplitPath& path, int flags, unsigned mode)
+      : path_(path), flags_(flags), mode_(mode) {}
+
+  /// Returns whether an error of the methods below has followed the creation of the file.
+  bool has_created() const { return has_created_; }
+
+  int create_in_parent(int parent) {
+    const int result = open_exclusively(parent, path_.name);
+    return result == -kCreateDeferred ? finish_deferred_create(parent) : result;
+  }
+
+  int create_by_path(int directory, const char* path) {
+    const int result = open_exclusively(directory, path);
+    if (result != -kCreateDeferred) return result;
+    // The file must get the lowest free number.
+    FileDescriptor parent = open_parent(directory, path_.parent);
+    if (parent) parent.reset(::fcntl(parent.get(), F_DUPFD_CLOEXEC, parent.get() + 1));
+    return parent ? finish_deferred_create(parent.get()) : result;
+  }
+
+ private:
+  /// With O_EXCL the call opens no existing file, such as a FIFO, on which it could block.
+  int open_exclusively(int directory, const char* path) const {
+    return call_kernel(SYS_openat, directory, path, flags_ | O_EXCL, mode_);
+  }
+
+  int finish_deferred_create(int parent) {
+    const std::optional<InodeIdentity> identity = identify_descriptor(parent);
+    if (!identity || identity->device != path_.mount->device) return -kCreateDeferred;
+    const uint64_t inode = identity->inode;
+    if (const int result = send_command(*path_.mount, kCreateAheadCommand, &inode); result != 0)
+      return result;
+    has_created_ = true;
+    return call_kernel(SYS_openat, parent, path_.name, flags_ & ~(O_EXCL | O_TRUNC), mode_);
+  }
+
+  const SplitPath& path_;
+  const int flags_;
+  const unsigned mode_;
+  bool has_created_ = false;
+};
+
 }  // namespace
 
 std::optional<int> try_announced_create(int directory, const char* path, int flags, unsigned mode) {
   if ((flags & (O_CREAT | O_PATH | O_DIRECTORY)) != O_CREAT) return std::nullopt;
   const std::optional<SplitPath> split = split_store_path(directory, path);
-  if (!split || !state.creates.admit_call()) return std::nullopt;
+  if (!split || ((flags & (O_EXCL | O_TRUNC)) == 0 && !state.optional_creates.admit_call()) ||
+      !state.creates.admit_call()) {
+    return std::nullopt;
+  }
   const std::optional<ResolvedParent> parent = resolve_parent(directory, split->parent);
   return run_operation([&] {
     const auto kind =
         (flags & O_EXCL) != 0 ? AnnouncedCall::Kind::kCreate : AnnouncedCall::Kind::kProbe;
     const bool is_announced = announce_call(*split->mount, {kind}, split->name) == 0;
-    // With O_EXCL the call opens no existing file, such as a FIFO, on which it could block.
-    const auto create_file = [&](int start, const char* rest) {
-      return call_kernel(SYS_openat, start, rest, flags | O_EXCL, mode);
-    };
+    AnnouncedCreate create(*split, flags, mode);
     std::optional<int> created;
     if (is_announced && parent)
-      created = use_parent(*parent, [&](int start) { return create_file(start, split->name); });
-    if (is_announced && !created) created = create_file(directory, path);
+      created = use_parent(*parent, [&](int start) { return create.create_in_parent(start); });
+    if (is_announced && !created) created = create.create_by_path(directory, path);
     const int result = created.value_or(kUseMount);
     const std::optional<InodeIdentity> file =
         result >= 0 ? identify_descriptor(result) : std::nullopt;
@@ -165,7 +219,7 @@ std::optional<int> try_announced_create(int directory, const char* path, int fla
     if (is_announced) announce_call(*split->mount, {});
     state.creates.reset_count();
     // A repetition after EIO would wait for another timeout.
-    return result >= 0 || result == -EIO ? result : kUseMount;
+    return result >= 0 || result == -EIO || create.has_created() ? result : kUseMount;
   });
 }
 

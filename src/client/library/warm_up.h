@@ -10,7 +10,9 @@ namespace mayfly::client {
 /// Needs no `CallScope`.
 class WarmUp {
  public:
-  explicit constexpr WarmUp(uint32_t call_count) : call_count_(call_count) {}
+  /// With `starts_warm`, only `reset_count` leaves calls to the kernel.
+  explicit constexpr WarmUp(uint32_t call_count, bool starts_warm = false)
+      : call_count_(call_count), counted_call_count_(starts_warm ? call_count : 0) {}
 
   /// Counts a call, and returns whether it may use the fast path. A call that `is_large` pays for
   /// the setup by itself.
@@ -21,7 +23,7 @@ class WarmUp {
 
  private:
   const uint32_t call_count_;
-  std::atomic<uint32_t> counted_call_count_ = 0;
+  std::atomic<uint32_t> counted_call_count_;
 };
 
 }  // namespace mayfly::client

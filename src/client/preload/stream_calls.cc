@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "client/library/announced_calls.h"
 #include "client/preload/descriptor_moves.h"
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
@@ -40,10 +41,14 @@ MAYFLY_DEFINE_NEXT(int(const char*, int, ...), open, open, nullptr)
 MAYFLY_INTERPOSE(FILE*, fopen, const char* path, const char* mode) {
   move_linked_descriptor(path);
   const std::optional<int> flags = parse_stream_mode(mode);
-  if (flags && !accepts_direct_open_flag(*flags)) return next_fopen(path, mode);
-  const int direct_flags = flags ? add_direct_open_flag(AT_FDCWD, path, *flags) : 0;
-  if ((direct_flags & kDirectOpenFlag) == 0) return finish_stream(next_fopen(path, mode));
-  const int descriptor = next_open(path, direct_flags, 0666);
+  if (!flags) return finish_stream(next_fopen(path, mode));
+  const int direct_flags = add_direct_open_flag(AT_FDCWD, path, *flags);
+  const std::optional<int> created =
+      client::try_announced_create(AT_FDCWD, path, direct_flags, 0666);
+  if (!created && !accepts_direct_open_flag(*flags)) return next_fopen(path, mode);
+  if (!created && (direct_flags & kDirectOpenFlag) == 0)
+    return finish_stream(next_fopen(path, mode));
+  const int descriptor = created ? *created : next_open(path, direct_flags, 0666);
   if (descriptor < 0) return nullptr;
   FILE* const stream = ::fdopen(descriptor, mode);
   if (stream != nullptr) return stream;

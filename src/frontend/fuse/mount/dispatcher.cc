@@ -241,9 +241,9 @@ void add_directory_callbacks(fuse_lowlevel_ops& callbacks) {
                           get_file_id(request, new_parent), std::string(new_name), flags,
                           get_dispatcher(request).nodes.find_directory({new_parent, new_name}));
   };
-  callbacks.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+  callbacks.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
     post_request(request, &NamespaceOperations::open_directory, get_file_id(request, inode),
-                 get_dispatcher(request).nodes.get_parent_id(inode));
+                 get_dispatcher(request).nodes.get_parent_id(inode), info->flags);
   };
   callbacks.readdir = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
                          fuse_file_info* info) {
@@ -302,6 +302,10 @@ void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
                             (flags & FUSE_IOCTL_DIR) != 0) {
       std::memcpy(&call, input, sizeof(call));
       return post_request(request, &NamespaceOperations::announce_call, info->fh, call);
+    }
+    if (uint64_t number = 0; command == kCreateAheadCommand && input_size == sizeof(number)) {
+      std::memcpy(&number, input, sizeof(number));
+      return post_request(request, &FileOperations::create_ahead, number);
     }
     if (command == kAnnounceWatchCommand) return post_request(request, &WriteGuard::announce_watch);
     if (command == kCancelWritesCommand && (flags & FUSE_IOCTL_DIR) == 0)

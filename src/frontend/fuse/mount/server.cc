@@ -118,6 +118,10 @@ class SessionServer final : public FuseServer {
     resolver_.get_moved_files().set_kernel_entries(
         {std::bind_front(&SessionServer::wait_for_directory_lock, this), may_have_entry});
     resolver_.get_announced_calls().set_entry_filter(may_have_entry);
+    resolver_.get_announced_calls().set_abandon_handler(
+        [this](AnnouncedCalls::DeferredCreate create, bool has_process_ended) {
+          dispatcher_.executor.spawn(files_.abandon_create(std::move(create), has_process_ended));
+        });
     files_.set_read_mount_filter(
         [this](FileId file) { return read_mount_ && read_mount_->find_handle(file); });
     page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "frontend/fuse/inspection/caller.h"
-#include "metadata/protocol/attributes.h"
+#include "fs/api/file_system.h"
 #include "metadata/protocol/records.h"
 
 namespace mayfly {
@@ -21,6 +23,19 @@ class AnnouncedCalls {
     bool is_contended = false;
   };
 
+  /// See `kCreateDeferred`.
+  struct DeferredCreate {
+    EntryName name;
+    uint32_t mode = 0;
+    OpenOptions options;
+    std::optional<OpenedFile> file;  ///< Is set by `kCreateAheadCommand`.
+  };
+
+  /// Closes the file of a create that no open will take. `has_process_ended` is false if its thread
+  /// has withdrawn the announcement.
+  using AbandonHandler = std::function<void(DeferredCreate create, bool has_process_ended)>;
+  void set_abandon_handler(AbandonHandler handler) { abandon_handler_ = std::move(handler); }
+
   /// `may_be_cached` is `DirectoryNodes::may_have_entry`. Without it, no lookup is skipped.
   void set_entry_filter(std::function<bool(const EntryName&)> may_be_cached) {
     may_be_cached_ = std::move(may_be_cached);
@@ -34,7 +49,7 @@ class AnnouncedCalls {
   /// An announcement lasts at most as long as the directory `handle` through which it was made.
   void add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe);
   void add_removal(pid_t thread, uint64_t handle, Removal removal);
-  void remove_call(pid_t thread) { calls_.erase(thread); }
+  void remove_call(pid_t thread);
   void remove_handle(uint64_t handle);
 
   /// Records a lookup. Returns whether it may answer ENOENT, which the CREATE then verifies.
@@ -45,14 +60,32 @@ class AnnouncedCalls {
 
   const Removal* find_removal(pid_t thread) const;
 
+  /// Keeps `create` if `thread` has announced it, and other threads would wait long for it.
+  bool try_defer_create(pid_t thread, const DeferredCreate& create);
+  void record_create_duration(Duration duration);
+  DeferredCreate* find_deferred_create(pid_t thread);
+
+  /// Returns the deferred create of `thread` if it has its file.
+  const DeferredCreate* find_created_file(pid_t thread);
+
+  /// Ends the call of `thread`, for which `find_created_file` has a result.
+  DeferredCreate take_created_file(pid_t thread);
+
  private:
   struct Call {
     uint64_t handle = 0;
-    std::string created_name;  ///< Empty after its lookup.
+    std::string created_name;
     bool is_probe = false;
+    bool was_looked_up = false;
+    bool may_defer = false;
     std::optional<Removal> removal;
+    std::optional<DeferredCreate> deferred;
   };
 
+  void abandon_call(Call& call, bool has_process_ended);
+
+  AbandonHandler abandon_handler_;
+  Duration mean_create_duration_ = 1ms;
   std::function<bool(const EntryName&)> may_be_cached_;
   absl::flat_hash_map<pid_t, Call> calls_;
 };

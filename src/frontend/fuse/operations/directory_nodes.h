@@ -41,7 +41,7 @@ struct KernelEntry {
 class DirectoryNodes {
  public:
   /// The id in the attributes of a placeholder whose file is unknown.
-  static constexpr FileId kPlaceholderFile{UINT64_MAX - 1};
+  static constexpr FileId kPlaceholderFile{UINT64_MAX - 3};
 
   /// When `memory_bytes` are used, the table forgets where the kernel has its directories.
   explicit DirectoryNodes(uint64_t memory_bytes);

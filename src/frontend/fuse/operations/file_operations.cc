@@ -53,17 +53,14 @@ Task<Result<Attributes>> FileOperations::revalidate_for_reading(KernelFile file,
 
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
                                                       std::string name, mode_t mode, int flags) {
-  OpenOptions options = make_open_options(flags);
-  options.is_probe = resolver_.get_announced_calls().is_probing(caller.thread);
-  resolver_.get_announced_calls().remove_call(caller.thread);
-  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
-  // Another node may have created the file since the kernel's lookup.
-  options.required_access = get_required_access(flags);
-  options.user = caller.user;
+  EntryName entry{directory, std::move(name)};
+  const auto* const created = resolver_.get_announced_calls().find_created_file(caller.thread);
   const Result<OpenedFile> opened =
-      co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS, options);
+      co_await (created != nullptr && created->name == entry
+                    ? take_created_file(caller)
+                    : create_or_defer(caller, std::move(entry), mode, flags));
   // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.
-  if (opened.get_code() == EEXIST && !options.is_exclusive)
+  if (opened.get_code() == EEXIST && (flags & O_EXCL) == 0)
     co_return Error{resolver_.is_last_attempt(caller) ? EAGAIN : ESTALE};
   CO_RETURN_IF_ERROR(opened);
   Attributes attributes = opened->attributes;
@@ -76,6 +73,11 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
+  if (const auto* const created = resolver_.get_announced_calls().find_created_file(caller.thread);
+      created != nullptr && created->file->attributes.id == file) {
+    CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await take_created_file(caller));
+    co_return co_await register_file(caller, opened, flags, opened.attributes.size == 0);
+  }
   // A descriptor of the read mount keeps its access after a `chmod`.
   const bool has_access = (has_open_flags(flags, ipc::kMappingOpenFlags) ||
                            has_open_flags(flags, ipc::kMoveOpenFlags)) &&

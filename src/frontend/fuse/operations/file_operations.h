@@ -67,6 +67,13 @@ class FileOperations final : public KernelFiles {
   Task<Result<Attributes>> get_open_file_attributes(Caller caller, fuse_file_info info);
   Task<Result<CreateReply>> create_file(Caller caller, FileId directory, std::string name,
                                         mode_t mode, int flags);
+
+  /// Serves `kCreateAheadCommand`.
+  Task<Result<IoctlReply>> create_ahead(Caller caller, uint64_t directory_inode);
+
+  /// See `AnnouncedCalls::AbandonHandler`.
+  Task<> abandon_create(AnnouncedCalls::DeferredCreate create, bool has_process_ended);
+
   Task<Result<OpenReply>> open_file(Caller caller, FileId file, int flags);
   Task<Result<ReadReply>> read_pages(fuse_file_info info, pid_t thread, uint64_t offset,
                                      uint64_t length);
@@ -99,6 +106,13 @@ class FileOperations final : public KernelFiles {
 
  private:
   Task<Result<Attributes>> revalidate_for_reading(KernelFile file, bool may_have_inode_lock);
+
+  /// Fails with `kCreateDeferred` instead of keeping other threads waiting for the kernel's lock.
+  Task<Result<OpenedFile>> create_or_defer(Caller caller, EntryName name, mode_t mode, int flags);
+  Task<Result<OpenedFile>> create_entry(AnnouncedCalls::DeferredCreate create);
+
+  /// Returns the file of the caller's `kCreateAheadCommand`, with its current attributes.
+  Task<Result<OpenedFile>> take_created_file(Caller caller);
 
   /// As `sync_file`, but waits for no page lock.
   Task<Status> sync_handle(fuse_file_info info);

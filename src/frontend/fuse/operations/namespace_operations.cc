@@ -13,6 +13,9 @@
 namespace mayfly {
 namespace {
 
+constexpr Attributes kPlaceholderAttributes{.id = DirectoryNodes::kPlaceholderFile,
+                                            .link_count = 1};
+
 Result<EntryReply> make_entry_reply(const Result<Attributes>& attributes) {
   RETURN_IF_ERROR(attributes);
   return EntryReply{*attributes};
@@ -40,8 +43,13 @@ Task<Status> check_changed_target(FileSystem& file_system, FileId target, bool i
 
 Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
                                                       std::string name) {
+  if (name == kUnlinkProbeName.data()) co_return EntryReply{kPlaceholderAttributes};
   if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
   AnnouncedCalls& announced = resolver_.get_announced_calls();
+  if (const AnnouncedCalls::DeferredCreate* create = announced.find_created_file(caller.thread);
+      create != nullptr && create->name == EntryName{directory, name}) {
+    co_return co_await look_up_created_name(create->name, create->file->attributes.id);
+  }
   const bool is_skipped = announced.skips_lookup(caller.thread, {directory, name});
   if (const AnnouncedCalls::Removal* removal = announced.find_removal(caller.thread);
       removal != nullptr && removal->name == EntryName{directory, name}) {
@@ -154,6 +162,7 @@ Task<Result<EntryReply>> NamespaceOperations::make_link(Caller caller, FileId di
 }
 
 Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, std::string name) {
+  if (name == kUnlinkProbeName.data()) co_return Error{kUnlinkAllowed};
   if (AnnouncedCalls& announced = resolver_.get_announced_calls();
       announced.find_removal(caller.thread) != nullptr) {
     announced.remove_call(caller.thread);
@@ -212,8 +221,17 @@ Task<Result<EntryReply>> NamespaceOperations::look_up_removed_name(
     if (successor.get_code() != ENOENT) co_return Error{EINTR};
   }
   if (removal.file) co_return EntryReply{*removal.file};
-  co_return EntryReply{.attributes = {.id = DirectoryNodes::kPlaceholderFile, .link_count = 1},
-                       .needs_alias = true};
+  co_return EntryReply{.attributes = kPlaceholderAttributes, .needs_alias = true};
+}
+
+/// Makes the kernel send a CREATE for the file that `kCreateAheadCommand` has created, or an OPEN
+/// if another thread has meanwhile given it the entry.
+Task<Result<EntryReply>> NamespaceOperations::look_up_created_name(EntryName name, FileId file) {
+  if (!resolver_.get_announced_calls().may_be_cached(name)) co_return Error{ENOENT};
+  const Result<Attributes> current =
+      co_await file_system_.look_up_for_opening(name.directory, std::move(name.name));
+  if (!current || current->id != file) co_return Error{ENOENT};
+  co_return EntryReply{*current};
 }
 
 Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directory,
@@ -251,11 +269,13 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
 }
 
 Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory,
-                                                            FileId parent) {
+                                                            FileId parent, int flags) {
   // tar fails if the ctime moves while it reads a directory, so earlier changes must show now.
+  Task<Result<Attributes>> query = (flags & kCommandDirectoryFlags) == kCommandDirectoryFlags
+                                       ? file_system_.get_attributes_for_opening(directory)
+                                       : file_system_.collect_attributes(directory);
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await resolver_.use_pin_if_freed(
-                          caller, directory, file_system_.collect_attributes(directory)));
+                      co_await resolver_.use_pin_if_freed(caller, directory, std::move(query)));
   CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
   CO_ASSIGN_OR_RETURN(
       ClientCharge charge,

@@ -51,7 +51,8 @@ class NamespaceOperations {
                             std::string new_name, unsigned flags, std::optional<FileId> target);
 
   /// `parent` is the `d_ino` of ".." in the listing.
-  Task<Result<OpenReply>> open_directory(Caller caller, FileId directory, FileId parent);
+  Task<Result<OpenReply>> open_directory(Caller caller, FileId directory, FileId parent,
+                                         int flags = 0);
   Task<Result<ListingReply>> read_directory(uint64_t handle, uint64_t offset, size_t max_size);
   Task<Status> release_directory(uint64_t handle);
 
@@ -68,6 +69,7 @@ class NamespaceOperations {
  private:
   Task<Status> remove_ahead(Caller caller, uint64_t handle, EntryName name);
   Task<Result<EntryReply>> look_up_removed_name(AnnouncedCalls::Removal removal);
+  Task<Result<EntryReply>> look_up_created_name(EntryName name, FileId file);
 
   Executor& executor_;
   FileSystem& file_system_;
