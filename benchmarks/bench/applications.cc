@@ -116,6 +116,14 @@ std::vector<Phase> make_reconstruction_suite(const ApplicationsOptions& options)
   return suite.phases;
 }
 
+std::vector<Phase> make_slabs_suite(const ApplicationsOptions& options) {
+  const Scans scans = make_scans("slabs", options);
+  std::vector<Phase> phases = make_input_phases(scans);
+  phases.push_back(
+      make_sinogram_phase("read-slabs-alone", scans, options.pass_count, read_tiff_slab));
+  return phases;
+}
+
 std::vector<Phase> make_rdwr_suite(const ApplicationsOptions& options) {
   const Scans scans = make_scans("rdwr", options);
   std::vector<Phase> phases = make_input_phases(scans);
@@ -182,7 +190,8 @@ struct Suite {
   std::vector<Phase> (*make_phases)(const ApplicationsOptions&);
 };
 
-constexpr std::array<Suite, 5> kSuites = {{{"reconstruction", make_reconstruction_suite},
+constexpr std::array<Suite, 6> kSuites = {{{"reconstruction", make_reconstruction_suite},
+                                           {"slabs", make_slabs_suite},
                                            {"rdwr", make_rdwr_suite},
                                            {"zipf", make_zipf_suite},
                                            {"hdf5", make_hdf5_suite},

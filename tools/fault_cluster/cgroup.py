@@ -2,7 +2,7 @@
 
 import os
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -82,24 +82,26 @@ class MemoryCgroup(Cgroup):
 
 
 class IoCgroup(Cgroup):
-    """Throttles the device that holds `directory`, which must be a whole disk or a loop device."""
+    """Throttles each device that holds one of `directories`: a whole disk or a loop device."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directories: Iterable[Path]) -> None:
         super().__init__(create_cgroup("blkio", {}, {}))
         _, self._is_v1 = find_cgroup("blkio")
-        device = directory.stat().st_dev
-        self._device = f"{os.major(device)}:{os.minor(device)}"
+        devices = [directory.stat().st_dev for directory in directories]
+        self._devices = [f"{os.major(device)}:{os.minor(device)}" for device in devices]
 
     def remove_limits(self) -> None:
         """A process cannot exit while its I/O is throttled."""
         self.set_limit("iops", None)
         self.set_limit("bps", None)
 
-    def set_limit(self, unit: Literal["iops", "bps"], limit: int | None) -> None:
-        """Limits reads and writes each to `limit` operations or bytes a second, or to none."""
-        for direction in ("read", "write"):
+    def set_limit(self, unit: Literal["iops", "bps"], limit: int | None,
+                  directions: Iterable[str] = ("read", "write")) -> None:
+        """Limits `directions` each to `limit` operations or bytes a second, or to none."""
+        for direction in directions:
             if self._is_v1:
                 name, value = f"blkio.throttle.{direction}_{unit}_device", str(limit or 0)
             else:
                 name, value = "io.max", f"{direction[0]}{unit}={limit or 'max'}"
-            (self._directory / name).write_text(f"{self._device} {value}")
+            for device in self._devices:
+                (self._directory / name).write_text(f"{device} {value}")

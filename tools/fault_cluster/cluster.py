@@ -7,7 +7,7 @@ import secrets
 import signal
 import subprocess
 from collections.abc import Collection, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -32,7 +32,8 @@ class ClusterOptions:
     disk_bytes: int = 512 * MIB
     uses_cgroups: bool = False  # Limits each node's supervisor and daemon to `memory_bytes`.
     daemon_options: tuple[str, ...] = ()
-    separate_disk_ranks: tuple[int, ...] = ()  # Each gets a `Disk` and an `IoCgroup`.
+    separate_disk_ranks: tuple[int, ...] = ()  # Each gets `Disk` objects and an `IoCgroup`.
+    disk_weights: tuple[int, ...] = (1,)  # The relative sizes of the disks of such a rank.
 
 
 class Cluster:
@@ -44,7 +45,7 @@ class Cluster:
         self.crashed_ranks: set[int] = set()
         self.disconnected_ranks: set[int] = set()  # Were paused or partitioned at some time.
         self.cgroups: list[MemoryCgroup] = []
-        self.disks: dict[int, Disk] = {}
+        self.disks: dict[int, list[Disk]] = {}
         self.io_cgroups: dict[int, IoCgroup] = {}
         self.network = Network(options.node_count)
         cleanup.callback(self.network.close)
@@ -143,24 +144,32 @@ class Cluster:
             self.cgroups.append(MemoryCgroup(self.options.memory_bytes))
             cleanup.callback(self.cgroups[rank].close)
             prefix += self.cgroups[rank].get_command_prefix()
-        disk = None
-        if rank in self.options.separate_disk_ranks:
-            # A daemon takes at most the free space divided by the number of daemons on the host.
-            disk = Disk(self.directory / f"disk{rank}",
-                        2 * self.options.node_count * self.options.disk_bytes)
-            self.disks[rank] = disk
-            cleanup.callback(disk.close)
-            self.io_cgroups[rank] = IoCgroup(disk.directory)
+        disks = self._create_disks(rank, cleanup)
+        directories = [disk.directory for disk in disks]
+        if disks:
+            self.disks[rank] = disks
+            self.io_cgroups[rank] = IoCgroup(directories)
             cleanup.callback(self.io_cgroups[rank].close)
             prefix += self.io_cgroups[rank].get_command_prefix()
         node = Node(self.directory / f"node{rank}", self.get_daemon_command(rank, prefix),
-                    disk.directory if disk else None)
+                    directories)
         node.start_supervisor()
         cleanup.callback(node.tear_down)
-        if disk:
+        for disk in disks:
             cleanup.callback(disk.unblock_writes)
+        if disks:
             cleanup.callback(self.io_cgroups[rank].remove_limits)
         return node
+
+    def _create_disks(self, rank: int, cleanup: ExitStack) -> list[Disk]:
+        if rank not in self.options.separate_disk_ranks:
+            return []
+        # A daemon takes at most the free space divided by the number of daemons on the host.
+        total_bytes = 2 * self.options.node_count * self.options.disk_bytes
+        weights = self.options.disk_weights
+        return [cleanup.enter_context(closing(Disk(self.directory / f"disk{rank}-{index}",
+                                                   total_bytes * weight // sum(weights))))
+                for index, weight in enumerate(weights)]
 
     def _attach_daemons(self, ranks: Sequence[int]) -> None:
         wait_until(lambda: all(self.nodes[rank].is_ready() for rank in ranks), "bring-up ends")

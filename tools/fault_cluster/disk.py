@@ -6,6 +6,7 @@ import struct
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -13,6 +14,13 @@ FS_IOC_GETFLAGS = 0x80086601
 FS_IOC_SETFLAGS = 0x40086602
 FS_IMMUTABLE_FL = 0x10
 BLOCK_SIZE = 16384
+SECTOR_SIZE = 512
+
+
+class DiskCounters(NamedTuple):
+    read_count: int
+    read_bytes: int
+    written_bytes: int
 
 
 class Disk:
@@ -23,12 +31,20 @@ class Disk:
         self._image = directory.with_suffix(".image")
         self._is_frozen = False
         directory.mkdir()
+        self._image.touch()
         subprocess.run(["mkfs.ext4", "-q", "-m0", self._image, f"{size_bytes >> 10}k"], check=True)
-        subprocess.run(["mount", "-o", "loop", self._image, directory], check=True)
+        # The kernel would write the inode tables in the background.
+        subprocess.run(["mount", "-o", "loop,noinit_itable", self._image, directory], check=True)
+        device = directory.stat().st_dev
+        self._statistics_path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
 
     def close(self) -> None:
         subprocess.run(["umount", "--lazy", self.directory], check=True)
         self._image.unlink()
+
+    def read_counters(self) -> DiskCounters:
+        fields = list(map(int, self._statistics_path.read_text().split()))
+        return DiskCounters(fields[0], fields[2] * SECTOR_SIZE, fields[6] * SECTOR_SIZE)
 
     def fail_all_io(self) -> None:
         descriptor = os.open(self.directory, os.O_RDONLY)

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
@@ -22,7 +22,7 @@ CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
 
 class Node:
     def __init__(self, directory: Path, daemon_command: list[str],
-                 disk_directory: Path | None = None) -> None:
+                 disk_directories: Sequence[Path] = ()) -> None:
         self.mount = directory / "mount"
         self.state_directory = directory / "state"
         self._directory = directory
@@ -30,7 +30,7 @@ class Node:
         directory.mkdir()
         self._command = [*CHILD_PREFIX, *daemon_command, f"--mount={self.mount}",
                          f"--state-dir={self.state_directory}", f"--log-dir={directory}",
-                         f"--disk-dir={disk_directory or directory}"]
+                         *(f"--disk-dir={path}" for path in disk_directories or [directory])]
         self._daemon_pidfd: FileIO | None = None
         self._applications: list[subprocess.Popen[bytes]] = []
 

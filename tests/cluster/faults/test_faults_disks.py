@@ -15,9 +15,14 @@ STALL_LIMIT_SECONDS = 20
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def disk_weights():
+    return (1,)
+
+
+@pytest.fixture
+def cluster(start_cluster, disk_weights):
     return start_cluster(node_count=5, memory_bytes=128 * MIB, disk_bytes=384 * MIB,
-                         separate_disk_ranks=(FAULTY_RANK,))
+                         separate_disk_ranks=(FAULTY_RANK,), disk_weights=disk_weights)
 
 
 def get_faulty_node(cluster):
@@ -35,12 +40,15 @@ def crash_node_and_check(cluster, recordings):
         recording.check_stalls(STALL_LIMIT_SECONDS)
 
 
-@pytest.mark.parametrize("fault", ["failed", "hung", "read_only"])
+@pytest.mark.parametrize(("fault", "disk_weights"), [
+    pytest.param("failed", (1,), id="failed"), pytest.param("hung", (1,), id="hung"),
+    pytest.param("read_only", (1,), id="read_only"),
+    pytest.param("failed", (1, 3), id="one_of_two_failed")])
 def test_unusable_disk_retires_its_node(cluster, fault):
     first_fill = fill_nodes(cluster, 100 * MIB)
     recording = Recording(cluster, workers_per_node=1)
     recording.wait_for_progress()
-    disk, pid = cluster.disks[FAULTY_RANK], get_faulty_node(cluster)["pid"]
+    disk, pid = cluster.disks[FAULTY_RANK][0], get_faulty_node(cluster)["pid"]
     {"failed": disk.fail_all_io, "hung": disk.block_writes,
      "read_only": lambda: disk.refuse_writes(pid)}[fault]()
     second_fill = fill_nodes(cluster, 40 * MIB)
@@ -51,7 +59,7 @@ def test_unusable_disk_retires_its_node(cluster, fault):
 
 def test_full_disk_causes_no_error_while_other_nodes_have_space(cluster):
     first_fill = fill_nodes(cluster, 80 * MIB)
-    cluster.disks[FAULTY_RANK].use_up_space(get_faulty_node(cluster)["pid"])
+    cluster.disks[FAULTY_RANK][0].use_up_space(get_faulty_node(cluster)["pid"])
     second_fill = fill_nodes(cluster, 100 * MIB)
     nodes = cluster.get_status()["nodes"]
     assert nodes[FAULTY_RANK]["capacity_bytes"] < nodes[0]["capacity_bytes"] / 2
@@ -61,6 +69,6 @@ def test_full_disk_causes_no_error_while_other_nodes_have_space(cluster):
 def test_scrubber_repairs_blocks_that_nobody_reads(cluster):
     fill = fill_nodes(cluster, 60 * MIB)
     wait_until(lambda: get_faulty_node(cluster)["scrubbed_bytes"] > 0, "the disk holds data")
-    cluster.disks[FAULTY_RANK].corrupt_blocks(get_faulty_node(cluster)["pid"], 200)
+    cluster.disks[FAULTY_RANK][0].corrupt_blocks(get_faulty_node(cluster)["pid"], 200)
     wait_until(lambda: get_faulty_node(cluster)["scrub_repaired_blocks"] > 0, "a block is repaired")
     fill.check_promises(divides_read_back=True)

@@ -66,8 +66,8 @@ def get_faulty_node(cluster):
 
 
 DISK_FAULTS = {
-    "failed": lambda cluster, pid: cluster.disks[FAULTY_RANK].fail_all_io(),
-    "read_only": lambda cluster, pid: cluster.disks[FAULTY_RANK].refuse_writes(pid),
+    "failed": lambda cluster, pid: cluster.disks[FAULTY_RANK][0].fail_all_io(),
+    "read_only": lambda cluster, pid: cluster.disks[FAULTY_RANK][0].refuse_writes(pid),
     "hung": lambda cluster, pid: cluster.io_cgroups[FAULTY_RANK].set_limit("bps", 2),
     "slow": lambda cluster, pid: cluster.io_cgroups[FAULTY_RANK].set_limit("iops", 20),
 }
@@ -88,7 +88,7 @@ def test_crash_after_an_unusable_disk(cluster, fault):
 def test_crash_after_a_full_disk(cluster):
     load = Load(cluster)
     node = get_faulty_node(cluster)
-    cluster.disks[FAULTY_RANK].use_up_space(node["pid"])
+    cluster.disks[FAULTY_RANK][0].use_up_space(node["pid"])
     second_fill = fill_nodes(cluster, 60 * MIB)
     assert get_faulty_node(cluster)["capacity_bytes"] < node["capacity_bytes"]
     load.crash_node()
@@ -100,7 +100,7 @@ def test_crash_after_a_full_disk(cluster):
 def test_crash_after_the_scrubber_has_passed_over_rotted_blocks(cluster):
     fill = fill_nodes(cluster, 60 * MIB)
     wait_until(lambda: get_faulty_node(cluster)["scrubbed_bytes"] > 0, "the disk holds data")
-    cluster.disks[FAULTY_RANK].corrupt_blocks(get_faulty_node(cluster)["pid"], 200)
+    cluster.disks[FAULTY_RANK][0].corrupt_blocks(get_faulty_node(cluster)["pid"], 200)
     wait_until(lambda: get_faulty_node(cluster)["scrub_repaired_blocks"] == 200,
                "all blocks are repaired")
     cluster.crash_daemon(CRASHED_RANK)

@@ -1,0 +1,75 @@
+"""Loads that store several times the RAM of a `LimitedStore`."""
+
+import shlex
+import subprocess
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from benchmarks.comparison.settings import MEAN_PROJECTION_BYTES
+
+from .store import BENCH, LimitedStore, Phase
+
+# Two copies of the input, of intermediates of twice its size, and of results of half its size.
+STORED_BYTES_PER_INPUT_BYTE = 7
+# Each of the two checkpoints, as a fraction of the input.
+CHECKPOINT_FRACTION = 0.125
+# The same for `mayfly-bench applications`, whose slices have a quarter of the input's size.
+STORED_BYTES_PER_SCAN_BYTE = 6.5
+
+
+def count_file_bytes(directory: Path) -> int:
+    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+
+def run_main_job(store: LimitedStore, stored_bytes: int, seed: int,
+                 kills_node: bool = False) -> list[Phase]:
+    hardware = store.hardware
+    input_bytes = stored_bytes / (STORED_BYTES_PER_INPUT_BYTE + 4 * CHECKPOINT_FRACTION)
+    projection_count = int(input_bytes / MEAN_PROJECTION_BYTES)
+    rank_count = hardware.node_count * hardware.processes_per_node
+    dataset = [f"--seed={seed}", f"--projections={projection_count}"]
+    options = [f"--checkpoint-size={int(CHECKPOINT_FRACTION * input_bytes / rank_count)}",
+               f"--slab-reads={projection_count}"]
+    if kills_node:
+        pid = store.cluster.get_status()["nodes"][-1]["pid"]
+        options += ["--tolerate-node-loss", "--midpoint-phase=write-intermediates",
+                    f"--midpoint-command={shlex.join(['kill', '-KILL', str(pid)])}"]
+    archive = store.directory / "archive"
+    subprocess.run([BENCH, "generate", archive, *dataset], check=True, stdout=subprocess.DEVNULL)
+    phases = [
+        store.run_staging("stage-in", archive / "raw", "/raw", count_file_bytes(archive / "raw")),
+        *store.run_bench("run", *dataset, *options),
+        store.run_staging("stage-out", "/results", archive / "results",
+                          (projection_count + 1) // 2 * MEAN_PROJECTION_BYTES)]
+    subprocess.run([BENCH, "check", archive, *dataset], check=True, stdout=subprocess.DEVNULL)
+    return phases
+
+
+def run_reconstruction(store: LimitedStore, stored_bytes: int, seed: int) -> list[Phase]:
+    projection_count = int(stored_bytes / STORED_BYTES_PER_SCAN_BYTE / MEAN_PROJECTION_BYTES)
+    store.start_counting_requests()
+    return store.run_bench("applications", "--suites=reconstruction", f"--seed={seed}",
+                           f"--projections={projection_count}")
+
+
+def run_slabs(store: LimitedStore, stored_bytes: int, seed: int) -> list[Phase]:
+    """The projections alone exceed the RAM, and the ranks read one slab each."""
+    store.start_counting_requests()
+    return store.run_bench("applications", "--suites=slabs", f"--seed={seed}",
+                           f"--projections={stored_bytes // 2 // MEAN_PROJECTION_BYTES}")
+
+
+def run_large_files(store: LimitedStore, stored_bytes: int, seed: int) -> list[Phase]:
+    rank_count = store.hardware.node_count * store.hardware.processes_per_node
+    return store.run_bench("operations", "--suites=large", f"--seed={seed}",
+                           f"--large-size={stored_bytes // 2 // rank_count}")
+
+
+WORKLOADS: dict[str, Callable[[LimitedStore, int, int], list[Phase]]] = {
+    "main-job": run_main_job,
+    "main-job-killed": partial(run_main_job, kills_node=True),
+    "reconstruction": run_reconstruction,
+    "slabs": run_slabs,
+    "large": run_large_files,
+}
