@@ -35,6 +35,11 @@ class Disk {
   virtual Task<Status> read_with_priority(uint64_t offset, Segments segments) {
     return read(offset, std::move(segments));
   }
+
+  /// A disk may consist of several devices, which fail independently. The device changes only at
+  /// multiples of 1 MiB. These return the lowest offset on each, and the device of `offset`.
+  virtual std::vector<uint64_t> get_device_offsets() const { return {0}; }
+  virtual size_t get_device_index(uint64_t /*offset*/) const { return 0; }
 };
 
 }  // namespace mayfly

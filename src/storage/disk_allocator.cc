@@ -32,9 +32,18 @@ std::optional<DiskPage> DiskAllocator::allocate_page() {
   }
 }
 
-std::optional<DiskPage> DiskAllocator::allocate_probe_page() {
+std::optional<DiskPage> DiskAllocator::allocate_probe_page(
+    absl::FunctionRef<bool(DiskPage)> is_suitable) {
   const bool was_suspended = std::exchange(is_suspended_, false);
-  const std::optional<DiskPage> page = allocate_page();
+  std::optional<DiskPage> page = allocate_page();
+  if (page && !is_suitable(*page)) {
+    finish_write({&*page, 1});
+    page.reset();
+    if (const std::optional<uint32_t> group_index = find_free_group(is_suitable)) {
+      select_group(*group_index);
+      page = allocate_page();
+    }
+  }
   is_suspended_ = was_suspended;
   return page;
 }
@@ -124,18 +133,39 @@ void DiskAllocator::add_free_pages(uint32_t group_index, int delta) {
   if (new_width > 0) groups_by_free_count_[new_width - 1].insert(group_index);
 }
 
-void DiskAllocator::select_next_group() {
+bool DiskAllocator::append_group() {
   const uint64_t file_page_count = get_file_page_count();
-  const bool has_empty_group = !groups_by_free_count_.back().empty();
-  if (!has_empty_group && health_ == Health::kHealthy && file_page_count < page_count_) {
-    groups_.emplace_back();
-    add_free_pages(groups_.size() - 1, static_cast<int>(get_file_page_count() - file_page_count));
-  }
+  if (health_ != Health::kHealthy || file_page_count == page_count_) return false;
+  groups_.emplace_back();
+  add_free_pages(groups_.size() - 1, static_cast<int>(get_file_page_count() - file_page_count));
+  return true;
+}
+
+void DiskAllocator::select_group(uint32_t group_index) {
+  cursor_ = uint64_t{group_index} * kPagesPerGroup;
+  cursor_end_ = std::min(cursor_ + kPagesPerGroup, page_count_);
+}
+
+void DiskAllocator::select_next_group() {
+  if (groups_by_free_count_.back().empty()) append_group();
   const auto emptiest = std::find_if(groups_by_free_count_.rbegin(), groups_by_free_count_.rend(),
                                      [](const auto& groups) { return !groups.empty(); });
   MAYFLY_CHECK(emptiest != groups_by_free_count_.rend());
-  cursor_ = uint64_t{*emptiest->begin()} * kPagesPerGroup;
-  cursor_end_ = std::min(cursor_ + kPagesPerGroup, page_count_);
+  select_group(*emptiest->begin());
+}
+
+std::optional<uint32_t> DiskAllocator::find_free_group(
+    absl::FunctionRef<bool(DiskPage)> is_suitable) {
+  for (const auto& groups : groups_by_free_count_) {
+    for (const uint32_t group_index : groups) {
+      if (is_suitable(group_index * kPagesPerGroup)) return group_index;
+    }
+  }
+  while (append_group()) {
+    const auto group_index = static_cast<uint32_t>(groups_.size() - 1);
+    if (is_suitable(group_index * kPagesPerGroup)) return group_index;
+  }
+  return std::nullopt;
 }
 
 }  // namespace mayfly

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/buffer.h"
 
@@ -54,7 +55,9 @@ class DiskAllocator {
   /// A suspended allocator has no free page, except for `allocate_probe_page`.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   bool is_suspended() const { return is_suspended_; }
-  std::optional<DiskPage> allocate_probe_page();
+  /// Returns a page for which `is_suitable` holds. That must be equal for all pages of an aligned
+  /// MiB.
+  std::optional<DiskPage> allocate_probe_page(absl::FunctionRef<bool(DiskPage)> is_suitable);
 
   /// Frees those of the pending `pages` that no slot has retained.
   void finish_write(std::span<const DiskPage> pages);
@@ -75,6 +78,7 @@ class DiskAllocator {
   /// Frees the quarantined pages and restores the capacity.
   void end_quarantine();
 
+  uint64_t get_page_count() const { return page_count_; }
   uint64_t get_used_bytes() const { return used_count_ * kBlockSize; }
   uint64_t get_capacity_bytes() const { return get_usable_page_count() * kBlockSize; }
 
@@ -95,7 +99,11 @@ class DiskAllocator {
   uint32_t get_sparse_bytes(uint64_t page) const;
   void release_page(DiskPage page, uint32_t count);
   void add_free_pages(uint32_t group_index, int delta);
+  /// Returns false if the file cannot grow.
+  bool append_group();
+  void select_group(uint32_t group_index);
   void select_next_group();
+  std::optional<uint32_t> find_free_group(absl::FunctionRef<bool(DiskPage)> is_suitable);
 
   const uint64_t page_count_;
   uint64_t used_count_ = 0;

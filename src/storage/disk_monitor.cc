@@ -18,19 +18,26 @@ constexpr uint64_t kBytesPerWorkUnit = 128 * kKiB;
 constexpr int kMaxErrorCount = 16;
 constexpr Duration kErrorResetInterval = 10s;
 
-}  // namespace
-
-void DiskMonitor::record_start(TimePoint now, bool is_write) {
-  add_busy_time(now);
-  ++(is_write ? writes_ : reads_).running_count;
+size_t get_queue_index(DiskMonitor::QueueId queue) {
+  return 2 * queue.device_index + (queue.is_write ? 1 : 0);
 }
 
-void DiskMonitor::record_completion(TimePoint now, bool is_write, uint64_t byte_count,
+}  // namespace
+
+void DiskMonitor::record_start(TimePoint now, QueueId queue) {
+  add_busy_time(now);
+  if (get_queue_index(queue) >= queues_.size()) queues_.resize(get_queue_index(queue) + 1);
+  ++queues_[get_queue_index(queue)].running_count;
+  ++running_count_;
+}
+
+void DiskMonitor::record_completion(TimePoint now, QueueId queue_id, uint64_t byte_count,
                                     const Status& status) {
-  Queue& queue = is_write ? writes_ : reads_;
+  Queue& queue = queues_[get_queue_index(queue_id)];
   MAYFLY_CHECK(queue.running_count > 0);
   add_busy_time(now);
   --queue.running_count;
+  --running_count_;
   queue.silent_tick_count = 0;
   window_.work_count += 1 + byte_count / kBytesPerWorkUnit;
   if (status || is_space_error(status.get_code())) return;
@@ -41,8 +48,8 @@ void DiskMonitor::record_completion(TimePoint now, bool is_write, uint64_t byte_
 
 void DiskMonitor::advance_tick(TimePoint now) {
   add_busy_time(now);
-  for (Queue* queue : {&reads_, &writes_}) {
-    if (queue->running_count > 0 && ++queue->silent_tick_count * kTickInterval >= kFailureTimeout) {
+  for (Queue& queue : queues_) {
+    if (queue.running_count > 0 && ++queue.silent_tick_count * kTickInterval >= kFailureTimeout) {
       record_failure();
     }
   }
@@ -63,9 +70,20 @@ void DiskMonitor::clear_failure() {
 DiskHealth DiskMonitor::get_health() const {
   DiskHealth health{.service_time_us = static_cast<uint32_t>(service_time_ / 1us)};
   if (saturated_window_count_ >= kSaturatedWindowCount) health.state = DiskState::kSaturated;
-  if (are_reads_stalled() || are_writes_stalled()) health.state = DiskState::kStalled;
+  if (std::ranges::any_of(queues_, &Queue::is_stalled)) health.state = DiskState::kStalled;
   if (has_failed_) health.state = DiskState::kFailed;
   return health;
+}
+
+bool DiskMonitor::is_stalled(QueueId queue) const {
+  return get_queue_index(queue) < queues_.size() && queues_[get_queue_index(queue)].is_stalled();
+}
+
+bool DiskMonitor::are_writes_stalled() const {
+  for (size_t device_index = 0; 2 * device_index < queues_.size(); ++device_index) {
+    if (is_stalled({device_index, /*is_write=*/true})) return true;
+  }
+  return false;
 }
 
 bool DiskMonitor::Queue::is_stalled() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/disk_health.h"
 #include "base/executor.h"
 #include "base/result.h"
@@ -15,8 +17,15 @@ class DiskMonitor {
   /// No load explains a disk, or a single operation, that makes no progress for this long.
   static constexpr Duration kFailureTimeout = 20s;
 
-  void record_start(TimePoint now, bool is_write);
-  void record_completion(TimePoint now, bool is_write, uint64_t byte_count, const Status& status);
+  /// Each is judged by itself: a frozen file system stalls only the writes, and the progress of one
+  /// device says nothing about another.
+  struct QueueId {
+    size_t device_index = 0;
+    bool is_write = false;
+  };
+
+  void record_start(TimePoint now, QueueId queue);
+  void record_completion(TimePoint now, QueueId queue, uint64_t byte_count, const Status& status);
   /// Call it every `kTickInterval` while `needs_ticks` holds.
   void advance_tick(TimePoint now);
   bool needs_ticks() const { return is_busy() || window_.tick_count > 0; }
@@ -26,9 +35,8 @@ class DiskMonitor {
   void clear_failure();
 
   DiskHealth get_health() const;
-  /// A frozen file system stalls only the writes, so each direction is judged by itself.
-  bool are_reads_stalled() const { return reads_.is_stalled(); }
-  bool are_writes_stalled() const { return writes_.is_stalled(); }
+  bool is_stalled(QueueId queue) const;
+  bool are_writes_stalled() const;
 
  private:
   struct Queue {
@@ -45,11 +53,11 @@ class DiskMonitor {
     uint64_t work_count = 0;  ///< One for each completed operation, and one for each 128 KiB.
   };
 
-  bool is_busy() const { return reads_.running_count + writes_.running_count > 0; }
+  bool is_busy() const { return running_count_ > 0; }
   void add_busy_time(TimePoint now);
 
-  Queue reads_;
-  Queue writes_;
+  std::vector<Queue> queues_;  ///< The reads and the writes of each device in turn.
+  size_t running_count_ = 0;
   TimePoint last_event_time_;
   Window window_;
   Duration service_time_{};

@@ -69,7 +69,19 @@ Task<> DiskRetirement::check_integrity() {
 }
 
 Task<Status> DiskRetirement::probe_disk() {
-  const std::optional<DiskPage> page = allocator_.allocate_probe_page();
+  Status result;
+  for (const DiskPage first_page : page_io_.get_device_pages()) {
+    if (first_page >= allocator_.get_page_count()) break;
+    Status status = co_await probe_device(page_io_.get_device_index(first_page));
+    if (status.get_code() == EILSEQ) co_return status;
+    if (!status) result = std::move(status);
+  }
+  co_return result;
+}
+
+Task<Status> DiskRetirement::probe_device(size_t device_index) {
+  const std::optional<DiskPage> page = allocator_.allocate_probe_page(
+      [&](DiskPage candidate) { return page_io_.get_device_index(candidate) == device_index; });
   if (!page) co_return Error{ENOSPC};
   const std::array written = {PageTransfer{*page, Buffer::allocate(kBlockSize)}};
   const std::array read = {PageTransfer{*page, Buffer::allocate(kBlockSize)}};

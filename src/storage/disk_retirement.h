@@ -20,8 +20,10 @@ class DiskRetirement {
  private:
   Task<> probe_until_recovered(uint32_t max_service_time_us);
   Task<> check_integrity();
-  /// Writes a page and reads it back. Returns EILSEQ if the bytes differ.
+  /// These write a page of each device, or of one, and read it back. They return EILSEQ if the
+  /// bytes differ.
   Task<Status> probe_disk();
+  Task<Status> probe_device(size_t device_index);
 
   Executor& executor_;
   DiskAllocator& allocator_;

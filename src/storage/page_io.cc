@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxPagesPerRun = 128;
 constexpr size_t kMaxConcurrentRuns = 8;
+constexpr size_t kPagesPerStripe = kMiB / kBlockSize;
 
 }  // namespace
 
@@ -15,7 +16,12 @@ Task<Status> PageIo::transfer_pages(Direction direction, std::span<const PageTra
   while (!pages.empty()) {
     const size_t max_count = std::min(pages.size(), kMaxPagesPerRun);
     size_t count = 1;
-    while (count < max_count && pages[count].page == pages.front().page + count) ++count;
+    const DiskPage first = pages.front().page;
+    while (count < max_count && pages[count].page == first + count &&
+           (pages[count].page % kPagesPerStripe != 0 ||
+            get_device_index(pages[count].page) == get_device_index(first))) {
+      ++count;
+    }
     runs.push_back(pages.first(count));
     pages = pages.subspan(count);
   }
@@ -24,11 +30,19 @@ Task<Status> PageIo::transfer_pages(Direction direction, std::span<const PageTra
   });
 }
 
+std::vector<DiskPage> PageIo::get_device_pages() const {
+  std::vector<DiskPage> pages;
+  if (disk_ == nullptr) return pages;
+  for (const uint64_t offset : disk_->get_device_offsets()) pages.push_back(offset / kBlockSize);
+  return pages;
+}
+
 Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTransfer> run) {
   const bool is_read = direction != Direction::kWrite;
   const auto operation = std::make_shared<Operation>();
+  operation->queue = {get_device_index(run.front().page), !is_read};
   const auto is_abandoned = [&] {
-    return is_read && (monitor_.are_reads_stalled() || operation->is_hung());
+    return is_read && (monitor_.is_stalled(operation->queue) || operation->is_hung());
   };
   operation->run.assign(run.begin(), run.end());
   if (!is_abandoned()) {
@@ -52,7 +66,7 @@ Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation>
 
   operation->start_time = executor_.get_time();
   operations_.push_back(*operation);
-  monitor_.record_start(operation->start_time, direction == Direction::kWrite);
+  monitor_.record_start(operation->start_time, operation->queue);
   if (!std::exchange(has_tick_task_, true)) executor_.spawn(run_monitor_ticks());
   if (direction == Direction::kWrite) {
     operation->status = co_await disk_->write(offset, std::move(segments));
@@ -63,8 +77,8 @@ Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation>
                                       : disk_->read_with_priority(offset, std::move(segments)));
   }
   transferred_bytes_ += run.size() * kBlockSize;
-  monitor_.record_completion(executor_.get_time(), direction == Direction::kWrite,
-                             run.size() * kBlockSize, *operation->status);
+  monitor_.record_completion(executor_.get_time(), operation->queue, run.size() * kBlockSize,
+                             *operation->status);
   operation->unlink();
   operation->status_changed.notify_all();
 }
@@ -76,7 +90,7 @@ Task<> PageIo::run_monitor_ticks() {
     for (Operation& operation : operations_) {
       ++operation.tick_count;
       if (operation.is_hung()) monitor_.record_failure();
-      if (operation.is_hung() || monitor_.are_reads_stalled())
+      if (operation.is_hung() || monitor_.is_stalled(operation.queue))
         operation.status_changed.notify_all();
     }
   } while (monitor_.needs_ticks());

@@ -20,7 +20,7 @@ struct PageTransfer {
   size_t end = kBlockSize;
 };
 
-/// Transfers pages with one vectored disk operation for each run of consecutive pages.
+/// Transfers pages with one vectored disk operation for each run of consecutive pages on a device.
 class PageIo {
  public:
   enum class Direction : uint8_t { kRead, kPriorityRead, kWrite };
@@ -31,12 +31,19 @@ class PageIo {
   /// fail with kNotServing while they are stalled, and their buffers must then be discarded.
   Task<Status> transfer_pages(Direction direction, std::span<const PageTransfer> pages);
 
+  /// Returns the first page of each device.
+  std::vector<DiskPage> get_device_pages() const;
+  size_t get_device_index(DiskPage page) const {
+    return disk_->get_device_index(page * kBlockSize);
+  }
+
   DiskMonitor& get_monitor() { return monitor_; }
   TimePoint get_last_read_time() const { return last_read_time_; }
   uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
  private:
   struct Operation : ListHook {
+    DiskMonitor::QueueId queue;
     TimePoint start_time;
     std::vector<PageTransfer> run;  ///< Keeps the buffers of an abandoned read allocated.
     std::optional<Status> status;

@@ -10,8 +10,7 @@ namespace {
 /// A lower capacity reaches applications as ENOSPC, so one transient error must not cause it.
 constexpr std::array<Duration, 3> kRetryDelays = {1ms, 10ms, 100ms};
 constexpr Duration kProbeInterval = 1s;
-/// Nobody waits for these writes, so they keep the disk's queue short, and pause after a read.
-constexpr size_t kMaxWriteAheadBatches = 2;
+/// Nobody waits for a write-ahead, so it pauses after a read.
 constexpr Duration kReadPriorityTime = 20ms;
 
 }  // namespace
@@ -86,8 +85,8 @@ void Spiller::restart_waits() {
 
 bool Spiller::is_write_ahead_due() const {
   // While writers press, eviction would catch up with these blocks and write them a second time.
-  return running_batch_count_ < kMaxWriteAheadBatches && waiting_writer_count_ == 0 &&
-         spilling_bytes_ < tiers_.get_limits().batch_bytes &&
+  return running_batch_count_ < tiers_.get_limits().max_write_ahead_batches &&
+         waiting_writer_count_ == 0 && spilling_bytes_ < tiers_.get_limits().batch_bytes &&
          tiers_.get_dirty_bytes() > tiers_.get_limits().max_dirty_bytes &&
          tiers_.get_disk_allocator().has_free_page();
 }

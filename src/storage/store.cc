@@ -19,7 +19,8 @@ namespace {
 /// The components that all shard copies of a store share.
 struct StoreComponents {
   StoreComponents(Executor& executor, Disk* disk, const StoreOptions& options)
-      : tiers(executor, options),
+      : tiers(executor, compute_tier_limits(
+                            options, disk == nullptr ? 1 : disk->get_device_offsets().size())),
         page_io(executor, disk),
         spill_queue(tiers.get_limits().headroom_bytes),
         spiller(executor, tiers, spill_queue, page_io),

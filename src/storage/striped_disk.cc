@@ -37,8 +37,14 @@ class StripedDisk final : public Disk {
     return transfer_stripes(&Disk::read_with_priority, offset, std::move(segments));
   }
 
+  std::vector<uint64_t> get_device_offsets() const override { return layout_.get_first_offsets(); }
+
+  size_t get_device_index(uint64_t offset) const override {
+    return layout_.locate_offset(offset).disk_index;
+  }
+
  private:
-  /// A call has few stripes, and the store keeps many calls in flight.
+  /// The store makes one call for each device, so several stripes of a call are on the same one.
   Task<Status> transfer_stripes(decltype(&Disk::read) method, uint64_t offset, Segments segments) {
     for (std::span<std::span<std::byte>> remaining = segments; !remaining.empty();) {
       const uint64_t max_bytes = StripeLayout::kStripeSize - offset % StripeLayout::kStripeSize;
@@ -79,6 +85,14 @@ StripeLayout::Location StripeLayout::locate_offset(uint64_t offset) const {
   location.offset += stripe / period_.size() * stripe_counts_[location.disk_index] * kStripeSize +
                      offset % kStripeSize;
   return location;
+}
+
+std::vector<uint64_t> StripeLayout::get_first_offsets() const {
+  std::vector<uint64_t> offsets;
+  for (size_t stripe = 0; stripe < period_.size(); ++stripe) {
+    if (period_[stripe].offset == 0) offsets.push_back(stripe * kStripeSize);
+  }
+  return offsets;
 }
 
 uint64_t StripeLayout::get_share(size_t disk_index, uint64_t total_bytes) const {

@@ -26,6 +26,9 @@ class StripeLayout {
 
   Location locate_offset(uint64_t offset) const;
 
+  /// Returns the lowest offset on each disk that has a stripe, in ascending order.
+  std::vector<uint64_t> get_first_offsets() const;
+
   /// Returns a size that covers the part of `disk_index` in the first `total_bytes`.
   uint64_t get_share(size_t disk_index, uint64_t total_bytes) const;
 

@@ -18,7 +18,7 @@ constexpr Duration kHeapTrimInterval = 10s;
 
 }  // namespace
 
-TierLimits compute_tier_limits(const StoreOptions& options) {
+TierLimits compute_tier_limits(const StoreOptions& options, size_t device_count) {
   const uint64_t memory_bytes = options.memory_bytes;
   if (options.disk_bytes < kBlockSize) return {.memory_bytes = memory_bytes};
 
@@ -30,7 +30,9 @@ TierLimits compute_tier_limits(const StoreOptions& options) {
   limits.max_loan_bytes = limits.headroom_bytes / 2;
   limits.max_dirty_bytes = memory_bytes / 4;
   limits.batch_bytes = std::clamp(memory_bytes / 32, 2 * kBlockSize, kMiB);
-  limits.max_concurrent_batches = std::clamp<size_t>(memory_bytes / (8 * kMiB), 2, 8);
+  limits.max_concurrent_batches =
+      std::clamp<size_t>(memory_bytes / (8 * kMiB), 2, 8 * device_count);
+  limits.max_write_ahead_batches = std::min(2 * device_count, limits.max_concurrent_batches);
   limits.max_packed_pages_per_batch =
       std::clamp<size_t>(page_count / 32 / limits.max_concurrent_batches, 2, 64);
   limits.max_packed_pages_in_reads = std::clamp<size_t>(page_count / 128, 2, 2048);
@@ -43,10 +45,8 @@ TierLimits compute_tier_limits(const StoreOptions& options) {
   return limits;
 }
 
-Tiers::Tiers(Executor& executor, const StoreOptions& options)
-    : executor_(executor),
-      limits_(compute_tier_limits(options)),
-      disk_allocator_(limits_.disk_bytes) {}
+Tiers::Tiers(Executor& executor, const TierLimits& limits)
+    : executor_(executor), limits_(limits), disk_allocator_(limits_.disk_bytes) {}
 
 Tiers::~Tiers() {
   if (measurement_timer_) executor_.cancel_timer(*measurement_timer_);

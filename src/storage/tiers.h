@@ -20,11 +20,12 @@ struct TierLimits {
   uint64_t max_dirty_bytes = 0;  ///< Beyond this, blocks are written ahead of need.
   uint64_t batch_bytes = 0;      ///< The least data that one spill should write.
   size_t max_concurrent_batches = 0;
+  size_t max_write_ahead_batches = 0;  ///< Nobody waits for these, so their queue is short.
   size_t max_packed_pages_per_batch = 0;
   size_t max_packed_pages_in_reads = 0;
 };
 
-TierLimits compute_tier_limits(const StoreOptions& options);
+TierLimits compute_tier_limits(const StoreOptions& options, size_t device_count = 1);
 
 /// Numbers of whole blocks in RAM. See `Extent::is_clean`.
 struct BlockCounts {
@@ -35,7 +36,7 @@ struct BlockCounts {
 /// The space of the RAM and disk tiers, and how much of it is in use.
 class Tiers {
  public:
-  Tiers(Executor& executor, const StoreOptions& options);
+  Tiers(Executor& executor, const TierLimits& limits);
   ~Tiers();
 
   const TierLimits& get_limits() const { return limits_; }

@@ -30,6 +30,12 @@ inline Bytes make_random_bytes(size_t size, uint64_t seed) {
 struct StoreFixture {
   explicit StoreFixture(const StoreOptions& options, uint64_t seed = 1)
       : simulation(seed), store(create_store(executor, &disk, options)) {}
+  /// The store gets the result of `create_disk` instead of `disk`.
+  StoreFixture(const StoreOptions& options,
+               absl::FunctionRef<std::unique_ptr<Disk>(Simulation&)> create_disk)
+      : simulation(1),
+        other_disk(create_disk(simulation)),
+        store(create_store(executor, other_disk.get(), options)) {}
   ~StoreFixture() { executor.stop(); }
 
   StoreUsage get_usage() const { return store->get_usage(); }
@@ -81,6 +87,7 @@ struct StoreFixture {
   Simulation simulation;
   SimulatedExecutor executor{simulation};
   SimulatedDisk disk{simulation};
+  std::unique_ptr<Disk> other_disk;
   std::unique_ptr<Store> store;
   std::unique_ptr<ShardStore> shard = store->create_shard_store();
   uint64_t file_count = 0;  ///< The files that `fill_store` has started.

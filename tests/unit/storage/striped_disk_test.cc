@@ -61,5 +61,72 @@ TEST(StripedDiskTest, ReadsWhatWasWrittenAcrossStripes) {
   EXPECT_TRUE(actual == expected);
 }
 
+/// A store on two devices with the sizes 7:1. The parameter is the index of the faulty one.
+class StripedStoreTest : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr FileId kFile{1};
+  static constexpr uint64_t kFileSize = 48 * kMiB;
+
+  std::unique_ptr<Disk> create_disk(Simulation& simulation) {
+    std::vector<std::unique_ptr<Disk>> disks;
+    for (SimulatedDisk*& device : devices) {
+      auto disk = std::make_unique<SimulatedDisk>(simulation);
+      device = disk.get();
+      disks.push_back(std::move(disk));
+    }
+    return create_striped_disk(std::move(disks), StripeLayout(std::vector{7 * kGiB, kGiB}));
+  }
+
+  SimulatedDisk& get_faulty_device() { return *devices[GetParam()]; }
+  DiskState get_state() const { return fixture.store->get_disk_health().state; }
+
+  std::array<SimulatedDisk*, 2> devices{};
+  StoreFixture fixture{{16 * kMiB, 256 * kMiB},
+                       [this](Simulation& simulation) { return create_disk(simulation); }};
+};
+
+INSTANTIATE_TEST_SUITE_P(EachDevice, StripedStoreTest, testing::Values(0, 1));
+
+TEST_P(StripedStoreTest, RetiredStoreRecoversOnlyWhenAllDevicesWork) {
+  get_faulty_device().set_faults({.read_error_probability = 1});
+  fixture.store->set_retired(true);
+  EXPECT_FALSE(
+      fixture.simulation.run_until([&] { return get_state() != DiskState::kFailed; }, 10min));
+  get_faulty_device().set_faults({});
+  EXPECT_TRUE(
+      fixture.simulation.run_until([&] { return get_state() == DiskState::kHealthy; }, 1min));
+}
+
+TEST_P(StripedStoreTest, OneCorruptingDeviceFailsTheDisk) {
+  fixture.write_file(*fixture.shard, kFile, kFileSize);
+  fixture.finish_background_work();
+  get_faulty_device().set_faults({.read_bit_flip_probability = 1});
+  fixture.store->report_corruption();
+  fixture.finish_background_work();
+  EXPECT_EQ(get_state(), DiskState::kFailed);
+}
+
+Task<> read_and_count(ShardStore& shard, FileRange range, uint64_t& pending_count) {
+  ++pending_count;
+  const Result<BlockList> blocks = co_await shard.read_blocks(range);
+  EXPECT_TRUE(blocks || blocks.get_code() == kNotServing);
+  --pending_count;
+}
+
+TEST_P(StripedStoreTest, ReadsOfAHungDeviceFailWhileAnotherMakesProgress) {
+  fixture.write_file(*fixture.shard, kFile, kFileSize);
+  fixture.finish_background_work();
+  get_faulty_device().set_faults({.is_hung = true});
+  uint64_t pending_count = 0;
+  for (uint64_t index = 0; index < 700; ++index) {
+    const uint64_t offset = index % 32 * kMiB + index / 32 * kBlockSize;
+    fixture.executor.spawn(
+        read_and_count(*fixture.shard, {kFile, offset, offset + 1}, pending_count));
+    fixture.simulation.run_for(10ms);
+  }
+  EXPECT_EQ(pending_count, 0);
+  EXPECT_EQ(get_state(), DiskState::kStalled);
+}
+
 }  // namespace
 }  // namespace mayfly
