@@ -4,64 +4,70 @@ The limits are low, so other work on the machine hardly changes the times. It ne
 """
 
 import argparse
+import math
 from contextlib import ExitStack
 from pathlib import Path
 
 from tools.fault_cluster.cluster import MIB
 from tools.fault_cluster.disk import DiskCounters
 
-from .store import Hardware, LimitedStore, Phase
+from .store import READ_FACTOR, Hardware, LimitedStore, Phase
 from .workloads import WORKLOADS
 
 # The stage-out reads back what it has written.
 ARCHIVE_TRANSFER_COUNTS = {"stage-in": 1, "stage-out": 2}
-COLUMNS = ("s", "roofline, s", "ratio", "busiest disk, s", "MiB", "disk bytes read for each",
-           "written for each", "KiB a disk read", "requests an operation")
+COLUMNS = ("s", "roofline, s", "ratio", "MiB", "disk bytes read for each", "written for each",
+           "KiB a disk read", "requests an operation", "p99, ms")
 
 
-def compute_disk_seconds(hardware: Hardware, traffic: DiskCounters) -> float:
-    """The reads and writes of an SSD share its time, although a cgroup limits each by itself."""
-    return traffic.read_bytes / hardware.read_rate + traffic.written_bytes / hardware.write_rate
+def sum_traffic(store: LimitedStore, phase: Phase) -> DiskCounters:
+    return DiskCounters(*map(sum, zip(*store.get_disk_traffic(phase))))
 
 
-def format_row(store: LimitedStore, phase: Phase, lost_time: float | None) -> str:
-    """`lost_time` is when the last node stopped counting towards the roofline."""
+def compute_roofline(store: LimitedStore, phase: Phase, lost_time: float) -> float:
+    """Returns the seconds of the busiest resource. The last node has none from `lost_time` on."""
     hardware = store.hardware
-    traffic = store.get_disk_traffic(phase)
-    total = DiskCounters(*map(sum, zip(*traffic)))
-    node_count: float = hardware.node_count
-    if lost_time is not None:
-        end_time = phase.start_time + phase.seconds
-        node_count -= min(max((end_time - lost_time) / phase.seconds, 0), 1)
-    roofline = max(
-        compute_disk_seconds(hardware, total) / node_count / len(hardware.disk_weights),
+    traffic = sum_traffic(store, phase)
+    # The reads and writes of an SSD share its time, although a cgroup limits each by itself. A
+    # phase that reads needs no write, and counting a write-ahead would reward it for idle disks.
+    disk_seconds = traffic.read_bytes / hardware.mean_read_rate
+    if not phase.name.startswith(("read-", "map-")):
+        disk_seconds += traffic.written_bytes / hardware.write_rate
+    lost_fraction = (phase.start_time + phase.seconds - lost_time) / phase.seconds
+    node_count = hardware.node_count - min(max(lost_fraction, 0), 1)
+    return max(
+        disk_seconds / node_count / len(hardware.disk_weights),
         phase.byte_count / hardware.link_rate / node_count,
         phase.byte_count * ARCHIVE_TRANSFER_COUNTS.get(phase.name, 0) / hardware.archive_rate)
+
+
+def print_row(store: LimitedStore, phase: Phase, roofline: float) -> None:
+    traffic = sum_traffic(store, phase)
     request_count = store.get_request_count(phase)
-    cells = [phase.seconds, roofline, phase.seconds / roofline,
-             max(compute_disk_seconds(hardware, disk) for disk in traffic), phase.byte_count / MIB,
-             total.read_bytes / phase.byte_count, total.written_bytes / phase.byte_count,
-             total.read_bytes / total.read_count / 1024 if total.read_count else None,
-             request_count and request_count / phase.operation_count]
-    return " | ".join([phase.name, *("" if cell is None else f"{cell:.2f}" for cell in cells)])
-
-
-def sum_phases(name: str, phases: list[Phase]) -> Phase:
-    return Phase(name, phases[0].start_time, sum(phase.seconds for phase in phases),
-                 sum(phase.operation_count for phase in phases),
-                 sum(phase.byte_count for phase in phases))
+    cells = [phase.seconds, roofline, phase.seconds / roofline, phase.byte_count / MIB,
+             traffic.read_bytes / phase.byte_count, traffic.written_bytes / phase.byte_count,
+             traffic.read_bytes / traffic.read_count / 1024 if traffic.read_count else None,
+             request_count and request_count / phase.operation_count,
+             phase.p99_seconds and 1000 * phase.p99_seconds]
+    texts = ["" if cell is None else f"{cell:.2f}" for cell in cells]
+    print(f"| {phase.name} | {' | '.join(texts)} |", flush=True)
 
 
 def print_report(workload: str, store: LimitedStore, phases: list[Phase]) -> None:
-    lost_time = None
+    lost_time = math.inf
     if workload.endswith("-killed"):
         lost_time = next(phase.start_time + phase.seconds / 2 for phase in phases
                          if phase.name == "write-intermediates")
-    workers = [phase for phase in phases if phase.name not in ARCHIVE_TRANSFER_COUNTS]
+    rooflines = {phase: compute_roofline(store, phase, lost_time) for phase in phases}
     print(f"\n| {workload} | {' | '.join(COLUMNS)} |\n|{'---|' * (len(COLUMNS) + 1)}")
-    for phase in [*phases, sum_phases("all but staging", workers)]:
+    for phase in phases:
         if phase.byte_count > 0:
-            print(f"| {format_row(store, phase, lost_time)} |", flush=True)
+            print_row(store, phase, rooflines[phase])
+    workers = [phase for phase in phases if phase.name not in ARCHIVE_TRANSFER_COUNTS]
+    total = Phase("all but staging", workers[0].start_time, sum(phase.seconds for phase in workers),
+                  sum(phase.operation_count for phase in workers),
+                  sum(phase.byte_count for phase in workers))
+    print_row(store, total, sum(rooflines[phase] for phase in workers))
 
 
 def main() -> None:
@@ -75,14 +81,20 @@ def main() -> None:
     parser.add_argument("--data-factor", type=float, default=6,
                         help="the peak of both copies of all files, as a multiple of all --memory")
     parser.add_argument("--write-mib", type=int, default=200, help="a disk's writes each second")
+    parser.add_argument("--read-factor", type=float, default=READ_FACTOR,
+                        help="a disk's reads each second, as a multiple of --write-mib")
+    parser.add_argument("--slow-nodes", type=int, default=0,
+                        help="nodes whose disks read at half of that rate")
     parser.add_argument("--disks", type=int, nargs="+", default=[1],
                         help="the relative size of each disk of a node")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scratch-dir", type=Path, default=Path("/dev/shm"),
                         help="holds the disks' images and the archive")
     arguments = parser.parse_args()
+    write_rate = arguments.write_mib * MIB
     hardware = Hardware(arguments.nodes, arguments.processes_per_node, arguments.memory_mib * MIB,
-                        arguments.write_mib * MIB, tuple(arguments.disks), arguments.scratch_dir)
+                        write_rate, int(arguments.read_factor * write_rate),
+                        arguments.slow_nodes, tuple(arguments.disks), arguments.scratch_dir)
     node_bytes = int(arguments.data_factor * hardware.memory_bytes)
     for workload in arguments.workloads:
         with ExitStack() as cleanup:

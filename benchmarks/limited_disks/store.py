@@ -24,6 +24,7 @@ PHASE_TIMEOUT_SECONDS = 600
 READ_FACTOR = 1.5
 LINK_FACTOR = 6
 ARCHIVE_FACTOR = 0.2
+SLOW_FRACTION = 0.5
 
 Sample = TypeVar("Sample")
 
@@ -34,12 +35,17 @@ class Hardware:
     processes_per_node: int
     memory_bytes: int
     write_rate: int  # Of one disk, in bytes a second.
+    read_rate: int
+    slow_node_count: int  # The first nodes, whose disks read at `SLOW_FRACTION` of `read_rate`.
     disk_weights: tuple[int, ...]
     scratch_parent: Path
 
+    def get_read_rate(self, rank: int) -> int:
+        return int(self.read_rate * (SLOW_FRACTION if rank < self.slow_node_count else 1))
+
     @property
-    def read_rate(self) -> int:
-        return int(READ_FACTOR * self.write_rate)
+    def mean_read_rate(self) -> float:
+        return sum(map(self.get_read_rate, range(self.node_count))) / self.node_count
 
     @property
     def link_rate(self) -> int:
@@ -57,6 +63,7 @@ class Phase:
     seconds: float
     operation_count: int
     byte_count: int
+    p99_seconds: float | None = None
 
 
 class LimitedStore:
@@ -73,7 +80,7 @@ class LimitedStore:
         self.cluster = Cluster(self.directory, options, cleanup)
         for rank in ranks:
             self.cluster.io_cgroups[rank].set_limit("bps", hardware.write_rate, ["write"])
-            self.cluster.io_cgroups[rank].set_limit("bps", hardware.read_rate, ["read"])
+            self.cluster.io_cgroups[rank].set_limit("bps", hardware.get_read_rate(rank), ["read"])
             cleanup.enter_context(
                 self.cluster.network.limit_send_rate(rank, 8 * hardware.link_rate // 10**6))
         self._disk_samples: list[tuple[float, list[DiskCounters]]] = []
@@ -107,7 +114,7 @@ class LimitedStore:
         phases = []
         for phase in report["phases"]:
             phases.append(Phase(phase["name"], start_time, phase["seconds"], phase["operations"],
-                                phase["bytes"]))
+                                phase["bytes"], phase["p99_us"] / 1e6))
             start_time += phase["seconds"]
         return phases
 

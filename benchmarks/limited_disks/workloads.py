@@ -14,8 +14,6 @@ from .store import BENCH, LimitedStore, Phase
 STORED_BYTES_PER_INPUT_BYTE = 7
 # Each of the two checkpoints, as a fraction of the input.
 CHECKPOINT_FRACTION = 0.125
-# The same for `mayfly-bench applications`, whose slices have a quarter of the input's size.
-STORED_BYTES_PER_SCAN_BYTE = 6.5
 
 
 def count_file_bytes(directory: Path) -> int:
@@ -46,18 +44,12 @@ def run_main_job(store: LimitedStore, stored_bytes: int, seed: int,
     return phases
 
 
-def run_reconstruction(store: LimitedStore, stored_bytes: int, seed: int) -> list[Phase]:
-    projection_count = int(stored_bytes / STORED_BYTES_PER_SCAN_BYTE / MEAN_PROJECTION_BYTES)
+def run_application(store: LimitedStore, stored_bytes: int, seed: int, suite: str,
+                    stored_bytes_per_input_byte: float = 2) -> list[Phase]:
+    projection_count = int(stored_bytes / stored_bytes_per_input_byte / MEAN_PROJECTION_BYTES)
     store.start_counting_requests()
-    return store.run_bench("applications", "--suites=reconstruction", f"--seed={seed}",
+    return store.run_bench("applications", f"--suites={suite}", f"--seed={seed}",
                            f"--projections={projection_count}")
-
-
-def run_slabs(store: LimitedStore, stored_bytes: int, seed: int) -> list[Phase]:
-    """The projections alone exceed the RAM, and the ranks read one slab each."""
-    store.start_counting_requests()
-    return store.run_bench("applications", "--suites=slabs", f"--seed={seed}",
-                           f"--projections={stored_bytes // 2 // MEAN_PROJECTION_BYTES}")
 
 
 def run_large_files(store: LimitedStore, stored_bytes: int, seed: int) -> list[Phase]:
@@ -69,7 +61,10 @@ def run_large_files(store: LimitedStore, stored_bytes: int, seed: int) -> list[P
 WORKLOADS: dict[str, Callable[[LimitedStore, int, int], list[Phase]]] = {
     "main-job": run_main_job,
     "main-job-killed": partial(run_main_job, kills_node=True),
-    "reconstruction": run_reconstruction,
-    "slabs": run_slabs,
+    # Its slices have a quarter of the input's size.
+    "reconstruction": partial(run_application, suite="reconstruction",
+                              stored_bytes_per_input_byte=6.5),
+    "slabs": partial(run_application, suite="slabs"),
+    "zipf": partial(run_application, suite="zipf"),
     "large": run_large_files,
 }
