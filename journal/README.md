@@ -415,6 +415,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A throttled node stayed out for good after a short partition](bugs/core-starved-node-never-rejoins.md)
 - [A shared checkpoint with power-of-two slots got `ENOSPC` at 26% full](bugs/core-strided-checkpoint-enospc.md)
 - [Spilling small strided writes stopped daemons for seconds, and got them evicted](bugs/core-strided-writes-stall-spill.md)
+- [A healthy SSD hid the faults of another on the same node](bugs/core-striped-disk-hides-faulty-device.md)
 - [A node read as a sole survivor while its peer still changed files](bugs/core-survivor-beside-writable-peer.md)
 - [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
 - [A read that ends on a sole survivor returns zeros for data that was truncated meanwhile](bugs/core-survivor-reads-zeros-of-truncated-file.md)
@@ -779,6 +780,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Baseline](baseline.md)
 - [The batch host is one more node](batch-host.md)
 - [The design of mayfly-bench](benchmark-design.md)
+- [The night that does not fit in RAM](beyond-memory.md)
 - [Writes to a full retired primary whose backup is full too](blocked-handover.md)
 - [Bring-up, control and teardown](bring-up-and-teardown.md)
 - [The caveats, compared with NFS and Lustre](caveats.md)

@@ -26,6 +26,8 @@ std::optional<DiskPage> DiskAllocator::allocate_page() {
     const auto page = static_cast<DiskPage>(cursor_++);
     if (get_reference_count(page) > 0) continue;
     get_reference_count(page) = 1;
+    for (auto& pages : groups_[page / kPagesPerGroup].read_pages)
+      pages.reset(page % kPagesPerGroup);
     add_free_pages(page / kPagesPerGroup, -1);
     ++pending_count_;
     return page;
@@ -63,6 +65,20 @@ void DiskAllocator::release_slot(const DiskSlot& slot) {
   const size_t first_size = slot.get_size_in_first_page();
   release_page(slot.first_page, first_size);
   if (first_size < slot.size) release_page(slot.last_page, slot.size - first_size);
+}
+
+int DiskAllocator::count_read(DiskPage page, uint32_t period) {
+  PageGroup& group = groups_[page / kPagesPerGroup];
+  if (std::exchange(group.read_period, period) != period) group.read_pages = {};
+  int read_count = 1;
+  for (auto& pages : group.read_pages) {
+    if (!pages.test(page % kPagesPerGroup)) {
+      pages.set(page % kPagesPerGroup);
+      break;
+    }
+    ++read_count;
+  }
+  return read_count;
 }
 
 PageRange DiskAllocator::find_sparse_pages(uint64_t begin, uint64_t max_bytes) const {

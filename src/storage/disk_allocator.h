@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -65,6 +66,9 @@ class DiskAllocator {
   void retain_slot(const DiskSlot& slot);
   void release_slot(const DiskSlot& slot);
 
+  /// Counts a read of `page`, and returns how many it has had in `period`, up to 3.
+  int count_read(DiskPage page, uint32_t period);
+
   /// Returns a range that starts with the first sparse page from `begin` on, and whose sparse pages
   /// hold at most `max_bytes`. A page is *sparse* if it is in use, and an eighth of it is not.
   PageRange find_sparse_pages(uint64_t begin, uint64_t max_bytes) const;
@@ -90,6 +94,9 @@ class DiskAllocator {
   struct PageGroup {
     std::array<uint32_t, kPagesPerGroup> reference_counts{};
     uint32_t free_count = 0;
+    uint32_t read_period = 0;
+    /// The pages that were read at least once, and at least twice, in `read_period`.
+    std::array<std::bitset<kPagesPerGroup>, 2> read_pages;
   };
 
   uint64_t get_file_page_count() const;

@@ -192,6 +192,12 @@ Snapshot ExtentIndex::take_disk_snapshot(FileRange range) const {
   return snapshot;
 }
 
+void ExtentIndex::cache_block(FileId file, const Block& block, const DiskSlot& slot) {
+  QueuedSegment* segment = find_segment(SegmentKey::from_offset(file, block.offset));
+  if (segment != nullptr && segment->attach_buffer(tiers_, block.offset, block.buffer, slot))
+    spill_queue_.record_caching(*segment, is_primary_, kBlockSize);
+}
+
 uint64_t ExtentIndex::find_data_end(FileId file, uint64_t limit) const {
   auto position = std::make_reverse_iterator(segments_.lower_bound(SegmentKey{file, limit}));
   for (; position != segments_.rend() && (*position)->get_key().file == file; ++position) {

@@ -39,6 +39,9 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   /// Returns the blocks in `range` that have a disk slot, narrowed to it and without buffers.
   Snapshot take_disk_snapshot(FileRange range) const;
 
+  /// Keeps the buffer of `block`, which was read from `slot`, unless that has been replaced since.
+  void cache_block(FileId file, const Block& block, const DiskSlot& slot);
+
   /// Returns the offset after the last stored byte of `file` before offset `limit`, or 0.
   uint64_t find_data_end(FileId file, uint64_t limit) const;
 

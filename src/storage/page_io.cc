@@ -71,10 +71,14 @@ Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation>
   if (direction == Direction::kWrite) {
     operation->status = co_await disk_->write(offset, std::move(segments));
   } else {
-    last_read_time_ = operation->start_time;
-    operation->status = co_await (direction == Direction::kRead
-                                      ? disk_->read(offset, std::move(segments))
-                                      : disk_->read_with_priority(offset, std::move(segments)));
+    const uint64_t awaited_bytes =
+        direction == Direction::kBackgroundRead ? 0 : run.size() * kBlockSize;
+    pending_read_bytes_ += awaited_bytes;
+    if (awaited_bytes > 0) last_read_time_ = operation->start_time;
+    operation->status = co_await (direction == Direction::kPriorityRead
+                                      ? disk_->read_with_priority(offset, std::move(segments))
+                                      : disk_->read(offset, std::move(segments)));
+    pending_read_bytes_ -= awaited_bytes;
   }
   transferred_bytes_ += run.size() * kBlockSize;
   monitor_.record_completion(executor_.get_time(), operation->queue, run.size() * kBlockSize,

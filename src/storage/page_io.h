@@ -23,7 +23,12 @@ struct PageTransfer {
 /// Transfers pages with one vectored disk operation for each run of consecutive pages on a device.
 class PageIo {
  public:
-  enum class Direction : uint8_t { kRead, kPriorityRead, kWrite };
+  enum class Direction : uint8_t {
+    kRead,
+    kPriorityRead,
+    kBackgroundRead,  ///< Nobody waits for it, so it does not count as a pending read.
+    kWrite,
+  };
 
   PageIo(Executor& executor, Disk* disk) : executor_(executor), disk_(disk) {}
 
@@ -38,6 +43,8 @@ class PageIo {
   }
 
   DiskMonitor& get_monitor() { return monitor_; }
+  uint64_t get_pending_read_bytes() const { return pending_read_bytes_; }
+  /// Returns when the last read started, apart from background reads.
   TimePoint get_last_read_time() const { return last_read_time_; }
   uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
@@ -65,6 +72,7 @@ class PageIo {
   DiskMonitor monitor_;
   bool has_tick_task_ = false;
   uint64_t transferred_bytes_ = 0;
+  uint64_t pending_read_bytes_ = 0;
   TimePoint last_read_time_ = TimePoint::min();
 };
 

@@ -110,7 +110,9 @@ void Segment::replace_extents(Tiers& tiers, uint64_t begin, uint64_t end,
   for (const Extent& extent : old_extents) {
     if (extent.has_slot()) tiers.get_disk_allocator().release_slot(extent.slot);
   }
-  tiers.replace_blocks(count_blocks(old_extents), count_blocks(new_extents));
+  const BlockCounts old_counts = count_blocks(old_extents);
+  tiers.replace_blocks(old_counts, count_blocks(new_extents));
+  tiers.record_erased_clean_blocks(old_counts.clean);
   const uint64_t old_array_bytes = get_array_footprint();
   const uint64_t old_buffer_bytes = get_buffer_footprint(begin, end);
   splice_extents(old_extents, new_extents);
@@ -147,6 +149,18 @@ void Segment::mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer,
     tiers.get_disk_allocator().retain_slot(slot);
     tiers.replace_blocks({.dirty = 1}, {.clean = 1});
   }
+}
+
+bool Segment::attach_buffer(Tiers& tiers, uint64_t offset, const Buffer& buffer,
+                            const DiskSlot& slot) {
+  for (const Extent& extent : find_extents(offset, offset + 1)) {
+    if (!extent.is_on_disk() || extent.length != kBlockSize || extent.slot != slot) break;
+    extents_[&extent - extents_.data()].buffer = buffer;
+    tiers.replace_blocks({}, {.clean = 1});
+    tiers.resize_buffers(0, buffer.get_footprint());
+    return true;
+  }
+  return false;
 }
 
 void Segment::reallocate_from(const Segment& source) {

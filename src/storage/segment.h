@@ -76,6 +76,10 @@ class Segment {
   /// Makes the block at `offset` clean with `slot`, if it is dirty and still has `buffer`.
   void mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
 
+  /// Makes the whole block at `offset` clean with `buffer`, and returns true, if it is only in
+  /// `slot`.
+  bool attach_buffer(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
+
   /// Takes over the extents of `source`, with a new array and new small buffers. `source` keeps the
   /// old allocations and no charge, so it must only be destroyed.
   void reallocate_from(const Segment& source);

@@ -50,6 +50,12 @@ class SpillQueue {
     segment.WriteAheadHook::unlink();
     clean_.push_back(segment);
   }
+  /// Notes that `segment` has got `cached_bytes` of clean blocks from the disk.
+  void record_caching(QueuedSegment& segment, bool is_primary, uint64_t cached_bytes) {
+    clock_ += cached_bytes;
+    push_as_hottest(segment, is_primary);
+    record_write_ahead(segment);
+  }
   void record_write_ahead(QueuedSegment& segment) {
     if (!segment.WriteAheadHook::is_linked()) clean_.push_back(segment);
   }

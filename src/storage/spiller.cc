@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/disk.h"
+
 namespace mayfly {
 namespace {
 
@@ -30,7 +32,7 @@ bool Spiller::start_eviction() {
     dropped_bytes += segment->drop_clean_buffers(tiers_);
     if (!batch.add_segment(*segment)) break;
   }
-  freed_bytes_ += dropped_bytes;
+  record_freed_bytes(dropped_bytes);
   if (batch.get_footprint() == 0) return dropped_bytes > 0;
   executor_.spawn(run_batch(std::move(batch)));
   return true;
@@ -62,7 +64,7 @@ void Spiller::drop_clean_segments() {
     if (running_batch_count_ > 0 && !queue_.has_cold_clean_segment()) return;
     QueuedSegment* segment = queue_.pop_clean_segment();
     MAYFLY_CHECK(segment != nullptr);
-    freed_bytes_ += segment->drop_clean_buffers(tiers_);
+    record_freed_bytes(segment->drop_clean_buffers(tiers_));
   }
 }
 
@@ -87,7 +89,7 @@ bool Spiller::is_write_ahead_due() const {
   // While writers press, eviction would catch up with these blocks and write them a second time.
   return running_batch_count_ < tiers_.get_limits().max_write_ahead_batches &&
          waiting_writer_count_ == 0 && spilling_bytes_ < tiers_.get_limits().batch_bytes &&
-         tiers_.get_dirty_bytes() > tiers_.get_limits().max_dirty_bytes &&
+         tiers_.get_dirty_bytes() > tiers_.get_dirty_limit_bytes() &&
          tiers_.get_disk_allocator().has_free_page();
 }
 
@@ -98,6 +100,11 @@ bool Spiller::is_eviction_due() const {
              tiers_.get_memory_capacity_bytes() + spilling_bytes_ &&
          tiers_.get_buffer_bytes() >= spilling_bytes_ + limits.batch_bytes &&
          tiers_.get_disk_allocator().has_free_page();
+}
+
+void Spiller::record_freed_bytes(uint64_t bytes) {
+  freed_bytes_ += bytes;
+  tiers_.record_evicted_bytes(bytes);
 }
 
 uint64_t Spiller::get_overflow_bytes() const {
@@ -113,7 +120,7 @@ Task<> Spiller::run_batch(SpillBatch batch) {
   if (const Status status = co_await write_with_retries(batch.get_transfers())) {
     const uint64_t old_buffer_bytes = tiers_.get_buffer_bytes();
     batch.commit(queue_);
-    freed_bytes_ += old_buffer_bytes - tiers_.get_buffer_bytes();
+    record_freed_bytes(old_buffer_bytes - tiers_.get_buffer_bytes());
   } else {
     handle_write_failure(batch, status.get_error());
   }

@@ -32,6 +32,7 @@ class Spiller {
   bool start_write_ahead();
   /// Frees clean blocks regardless of the spill order, where writers would otherwise wait.
   void drop_clean_segments();
+  void record_freed_bytes(uint64_t bytes);
   uint64_t get_overflow_bytes() const;
   Task<> resume_after_reads();
   Task<> run_batch(SpillBatch batch);

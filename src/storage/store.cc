@@ -10,6 +10,7 @@
 #include "storage/disk_retirement.h"
 #include "storage/extent_index.h"
 #include "storage/extent_merger.h"
+#include "storage/read_cache.h"
 #include "storage/record_set.h"
 #include "storage/spiller.h"
 
@@ -25,6 +26,7 @@ struct StoreComponents {
         spill_queue(tiers.get_limits().headroom_bytes),
         spiller(executor, tiers, spill_queue, page_io),
         loader(page_io, tiers.get_limits().max_packed_pages_in_reads),
+        read_cache(tiers, spiller),
         merger(executor, tiers, loader, spiller),
         compactor(executor, tiers, loader, spiller),
         reclaimer(executor),
@@ -35,16 +37,27 @@ struct StoreComponents {
   SpillQueue spill_queue;
   Spiller spiller;
   SnapshotLoader loader;
+  ReadCache read_cache;
   ExtentMerger merger;
   Compactor compactor;
   CopyReclaimer reclaimer;
   DiskRetirement retirement;
 };
 
-Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot,
-                                      PageIo::Direction direction = PageIo::Direction::kRead) {
-  if (!snapshot.get_disk_blocks().empty())
-    CO_RETURN_IF_ERROR(co_await loader.load_blocks(snapshot, direction));
+/// Blocks that are read repeatedly are cached in `cached_index`, unless that is empty.
+Task<Result<BlockList>> read_snapshot(StoreComponents& components, Snapshot snapshot,
+                                      PageIo::Direction direction,
+                                      std::weak_ptr<ExtentIndex> cached_index = {},
+                                      FileId file = {}) {
+  if (!snapshot.get_disk_blocks().empty()) {
+    CO_RETURN_IF_ERROR(co_await components.loader.load_blocks(snapshot, direction));
+    std::vector<Snapshot::DiskBlock> selected;
+    if (!cached_index.expired()) selected = components.read_cache.select_blocks(snapshot);
+    if (!selected.empty()) {
+      co_await components.read_cache.insert_blocks(cached_index, file, snapshot.get_blocks(),
+                                                   std::move(selected));
+    }
+  }
   BlockList& blocks = snapshot.get_blocks();
   const uint64_t visible_bytes = count_visible_bytes(blocks);
   if (count_buffer_bytes(blocks) <= visible_bytes + 2 * kBlockSize) co_return std::move(blocks);
@@ -99,16 +112,18 @@ class TieredShardStore final : public ShardStore {
   }
 
   Task<Result<BlockList>> read_blocks(FileRange range) override {
-    return read_snapshot(components_.loader, index_->take_snapshot(range));
+    return read_snapshot(components_, index_->take_snapshot(range), PageIo::Direction::kRead,
+                         index_, range.file);
   }
 
   Task<Result<BlockList>> read_blocks_with_priority(FileRange range) override {
-    return read_snapshot(components_.loader, index_->take_snapshot(range),
+    return read_snapshot(components_, index_->take_snapshot(range),
                          PageIo::Direction::kPriorityRead);
   }
 
   Task<Result<BlockList>> read_disk_blocks(FileRange range) override {
-    return read_snapshot(components_.loader, index_->take_disk_snapshot(range));
+    return read_snapshot(components_, index_->take_disk_snapshot(range),
+                         PageIo::Direction::kBackgroundRead);
   }
 
   std::optional<FileRange> find_next_range(FileId file, uint64_t offset,
@@ -178,6 +193,11 @@ class TieredStore final : public Store {
 
   uint64_t get_disk_traffic_bytes() const override {
     return components_.page_io.get_transferred_bytes();
+  }
+
+  bool has_read_backlog() const override {
+    return components_.page_io.get_pending_read_bytes() >=
+           components_.tiers.get_limits().read_backlog_bytes;
   }
 
   void report_corruption() override { components_.retirement.report_corruption(); }

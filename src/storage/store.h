@@ -13,9 +13,11 @@
 #include "base/executor.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "storage/disk.h"
+#include "base/task.h"
 
 namespace mayfly {
+
+class Disk;
 
 /// The bytes of `file` from offset `begin` up to, but not including, offset `end`.
 struct FileRange {
@@ -139,6 +141,9 @@ class Store {
 
   /// Returns the total size of the disk pages that were read or written.
   virtual uint64_t get_disk_traffic_bytes() const = 0;
+
+  /// Returns whether the reads in flight suffice to keep the disk busy, so that another would wait.
+  virtual bool has_read_backlog() const = 0;
 
   /// Notes that a block has failed its checksum. The disk fails if it also corrupts a new page.
   virtual void report_corruption() = 0;

@@ -28,7 +28,7 @@ TierLimits compute_tier_limits(const StoreOptions& options, size_t device_count)
       std::min({options.disk_bytes, memory_bytes * kMaxDiskToMemoryRatio, kMaxDiskBytes});
   limits.headroom_bytes = std::min(memory_bytes / 16, 4 * kGiB);
   limits.max_loan_bytes = limits.headroom_bytes / 2;
-  limits.max_dirty_bytes = memory_bytes / 4;
+  limits.read_backlog_bytes = kMiB * device_count;
   limits.batch_bytes = std::clamp(memory_bytes / 32, 2 * kBlockSize, kMiB);
   limits.max_concurrent_batches =
       std::clamp<size_t>(memory_bytes / (8 * kMiB), 2, 8 * device_count);
@@ -70,6 +70,19 @@ void Tiers::replace_blocks(BlockCounts old_counts, BlockCounts new_counts) {
   block_counts_.dirty += new_counts.dirty - old_counts.dirty;
   block_counts_.clean += new_counts.clean - old_counts.clean;
   MAYFLY_CHECK(block_counts_.dirty >= 0 && block_counts_.clean >= 0);
+}
+
+void Tiers::record_evicted_bytes(uint64_t bytes) {
+  // A segment may still grow during one headroom of writes, and a backup is evicted just then. An
+  // earlier write-ahead would write fragments, and a simultaneous one the same blocks again.
+  const uint64_t min_bytes = limits_.headroom_bytes * 3 / 2;
+  dirty_limit_bytes_ =
+      std::max(dirty_limit_bytes_ - std::min(dirty_limit_bytes_, bytes), min_bytes);
+}
+
+void Tiers::record_erased_clean_blocks(uint64_t block_count) {
+  dirty_limit_bytes_ =
+      std::min(dirty_limit_bytes_ + block_count * kBlockSize, limits_.memory_bytes);
 }
 
 std::optional<Credit> Tiers::try_lend_memory(LoanPurpose purpose, uint64_t bytes) {

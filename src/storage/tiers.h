@@ -15,10 +15,10 @@ inline constexpr uint64_t kTreeSlotBytes = 20;
 struct TierLimits {
   uint64_t memory_bytes = 0;  ///< For buffers and metadata.
   uint64_t disk_bytes = 0;
-  uint64_t headroom_bytes = 0;   ///< The RAM that spilling keeps free.
-  uint64_t max_loan_bytes = 0;   ///< The part of it that may be lent for each `LoanPurpose`.
-  uint64_t max_dirty_bytes = 0;  ///< Beyond this, blocks are written ahead of need.
-  uint64_t batch_bytes = 0;      ///< The least data that one spill should write.
+  uint64_t headroom_bytes = 0;      ///< The RAM that spilling keeps free.
+  uint64_t max_loan_bytes = 0;      ///< The part of it that may be lent for each `LoanPurpose`.
+  uint64_t read_backlog_bytes = 0;  ///< See `Store::has_read_backlog`.
+  uint64_t batch_bytes = 0;         ///< The least data that one spill should write.
   size_t max_concurrent_batches = 0;
   size_t max_write_ahead_batches = 0;  ///< Nobody waits for these, so their queue is short.
   size_t max_packed_pages_per_batch = 0;
@@ -52,6 +52,13 @@ class Tiers {
   }
 
   void replace_blocks(BlockCounts old_counts, BlockCounts new_counts);
+
+  /// Dirty blocks beyond this limit are written ahead of need. It follows what becomes of the data:
+  /// it falls by what leaves RAM for lack of space, and rises by what is deleted while it is clean,
+  /// and so was written in vain. See journal/beyond-memory.md.
+  uint64_t get_dirty_limit_bytes() const { return dirty_limit_bytes_; }
+  void record_evicted_bytes(uint64_t bytes);
+  void record_erased_clean_blocks(uint64_t block_count);
 
   uint64_t get_dirty_bytes() const { return block_counts_.dirty * kBlockSize; }
   uint64_t get_clean_bytes() const { return block_counts_.clean * kBlockSize; }
@@ -88,6 +95,7 @@ class Tiers {
   uint64_t primary_data_bytes_ = 0;
   uint64_t backup_data_bytes_ = 0;
   BlockCounts block_counts_;
+  uint64_t dirty_limit_bytes_ = limits_.memory_bytes / 4;
   uint64_t excess_bytes_ = 0;
   uint64_t borrowed_bytes_ = 0;
   uint64_t turnover_bytes_ = 0;  ///< RAM allocated or freed since `excess_bytes_` was measured.

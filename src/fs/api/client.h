@@ -57,6 +57,8 @@ struct Client {
   AnnouncementQueue announcements;
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
+  /// So many reads wait for a busy disk before one tries the backup's again. See `read_chunks`.
+  uint32_t undiverted_read_count = 0;
   uint32_t directory_publisher_count = 0;
   uint64_t last_change_id = 0;
   absl::flat_hash_set<uint64_t> awaited_changes;  ///< See `IsChangeAwaited`.

@@ -9,8 +9,12 @@
 namespace mayfly {
 namespace {
 
+/// While all disks are busy, one of so many reads pays the two further requests that find that out.
+constexpr uint32_t kDiversionInterval = 8;
+
+/// With `accepts_refusal` it fails with EBUSY if the primary's disk has a backlog.
 Task<Status> read_chunk(Client& client, ShardId shard, FileRange range, RequestScope scope,
-                        BlockList& blocks);
+                        BlockList& blocks, bool accepts_refusal = false);
 
 Task<bool> are_blocks_intact(const BlockList& blocks, FileRange range) {
   bool is_intact = are_blocks_within(blocks, range.begin, range.end);
@@ -31,9 +35,10 @@ Task<Status> read_halves(Client& client, ShardId shard, FileRange range, Request
 }
 
 Task<Status> read_chunk(Client& client, ShardId shard, FileRange range, RequestScope scope,
-                        BlockList& blocks) {
+                        BlockList& blocks, bool accepts_refusal) {
   for (const bool repairs : {false, true}) {
-    Result<BlockList> reply = co_await client.shards.call(shard, ReadData{range, repairs}, scope);
+    const ReadData request{range, repairs, accepts_refusal && !repairs};
+    Result<BlockList> reply = co_await client.shards.call(shard, request, scope);
     if (reply.get_code() == EMSGSIZE)
       co_return co_await read_halves(client, shard, range, scope, blocks);
     CO_ASSIGN_OR_RETURN(blocks, std::move(reply));
@@ -56,27 +61,54 @@ std::optional<ReadSettledData> plan_backup_read(const NodeContext& node, const C
   if (piece.end - piece.begin < kMinBulkBytes) return std::nullopt;
   // The primaries of a local range are on one node, while its backups are on many.
   if (!grant.is_hot) return piece.is_in_local_range ? std::optional(request) : std::nullopt;
-  request.may_read_disk = piece.is_in_local_range && piece.begin >= map.layout.chunk_size;
+  const bool may_read_disk = piece.is_in_local_range && piece.begin >= map.layout.chunk_size;
+  if (may_read_disk) request.disk_use = ReadSettledData::DiskUse::kAlways;
   const bool is_backup_turn = node.get_self().value % 2 == 1;
-  return request.may_read_disk || is_backup_turn ? std::optional(request) : std::nullopt;
+  return may_read_disk || is_backup_turn ? std::optional(request) : std::nullopt;
+}
+
+/// Returns whether the backup has served `request`.
+Task<bool> read_backup(const NodeContext& node, ReadSettledData request, RequestScope scope,
+                       BlockList& blocks) {
+  const ShardAssignment& assignment = node.get_view().get_assignment(request.shard);
+  if (assignment.state != ShardState::kProtected) co_return false;
+  Result<BlockList> reply = co_await node.endpoint.call(
+      assignment.backup.node, request,
+      {scope.deadline.get_earliest_time(),
+       get_flow(request.shard, request.range.end - request.range.begin)});
+  if (!reply || !co_await are_blocks_intact(*reply, request.range)) co_return false;
+  blocks = *std::move(reply);
+  co_return true;
+}
+
+/// Returns whether a read of `piece` should go to the backup's disk if the primary's is busy.
+bool may_divert_read(Client& client, const ChunkPiece& piece) {
+  if (piece.end - piece.begin < kMinBulkBytes) return false;
+  if (client.undiverted_read_count == 0) return true;
+  --client.undiverted_read_count;
+  return false;
 }
 
 Task<Status> read_piece(Client& client, const ChunkMap& map, ChunkPiece piece,
                         std::optional<BackupReadGrant> grant, RequestScope scope,
                         BlockList& blocks) {
   const NodeContext& node = client.node;
+  const FileRange range{map.file, piece.begin, piece.end};
   if (!client.locality.reads_backups) grant.reset();
   if (const auto request = grant ? plan_backup_read(node, map, piece, *grant) : std::nullopt) {
-    Result<BlockList> reply = co_await node.endpoint.call(
-        node.get_view().get_assignment(piece.shard).backup.node, *request,
-        {scope.deadline.get_earliest_time(), get_flow(piece.shard, piece.end - piece.begin)});
-    if (reply && co_await are_blocks_intact(*reply, request->range)) {
-      blocks = *std::move(reply);
-      co_return {};
-    }
+    if (co_await read_backup(node, *request, scope, blocks)) co_return {};
   }
-  co_return co_await read_chunk(client, piece.shard, {map.file, piece.begin, piece.end}, scope,
-                                blocks);
+  const bool accepts_refusal = grant && may_divert_read(client, piece);
+  Status status = co_await read_chunk(client, piece.shard, range, scope, blocks, accepts_refusal);
+  if (!accepts_refusal || status.get_code() != EBUSY) co_return status;
+  const ReadSettledData request{piece.shard, grant->epoch, range,
+                                ReadSettledData::DiskUse::kWithoutBacklog};
+  if (co_await read_backup(node, request, scope, blocks)) {
+    client.undiverted_read_count = 0;
+    co_return {};
+  }
+  client.undiverted_read_count = kDiversionInterval - 1;
+  co_return co_await read_chunk(client, piece.shard, range, scope, blocks);
 }
 
 }  // namespace

@@ -139,8 +139,12 @@ Task<Status> serve_request(MetadataOperation operation, const CheckWriteSpace& r
 
 Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {
   const FileRange& range = request.range;
-  CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(count_block_bytes(range)));
   MetadataShard& shard = operation.shard;
+  if (request.accepts_refusal && shard.get_context().store.has_read_backlog() &&
+      !shard.get_store().is_resident(range)) {
+    co_return Error{EBUSY};
+  }
+  CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(count_block_bytes(range)));
   Result<BlockList> blocks = Error{EIO};
   if (!request.repairs) blocks = co_await shard.get_store().read_blocks(range);
   if (!blocks) blocks = co_await read_with_repair(shard.get_context(), shard.get_primary(), range);

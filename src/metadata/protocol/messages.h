@@ -327,6 +327,8 @@ struct ReadData {
 
   FileRange range;
   bool repairs = false;  ///< An earlier reply failed its checksums.
+  /// The sender can read the backup, so fail with EBUSY rather than wait behind other disk reads.
+  bool accepts_refusal = false;
 
   bool is_valid() const { return range.end - range.begin <= kMaxIoSize; }
   uint64_t count_data_bytes() const { return range.end - range.begin; }

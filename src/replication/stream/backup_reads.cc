@@ -24,9 +24,12 @@ std::shared_ptr<Replica> find_serving_backup(const NodeContext& context, const R
     return nullptr;
   }
   const std::shared_ptr<Replica> replica = find_in_sync_backup(context, replicas, request.shard);
-  return replica && (request.may_read_disk || replica->get_store().is_resident(request.range))
-             ? replica
-             : nullptr;
+  using DiskUse = ReadSettledData::DiskUse;
+  const bool may_read_disk =
+      request.disk_use == DiskUse::kAlways ||
+      (request.disk_use == DiskUse::kWithoutBacklog && !context.store.has_read_backlog());
+  return replica && (may_read_disk || replica->get_store().is_resident(request.range)) ? replica
+                                                                                       : nullptr;
 }
 
 Task<Result<BlockList>> read_settled_data(const NodeContext& context, ReplicaSet& replicas,

@@ -13,11 +13,17 @@ struct ReadSettledData {
   static constexpr Channel kChannel = Channel::kData;
   using Reply = BlockList;
 
+  enum class DiskUse : uint8_t {
+    kNever,
+    kWithoutBacklog,  ///< See `Store::has_read_backlog`.
+    kAlways,
+  };
+
   ShardId shard;
   /// No earlier than the epoch of the last write to `range`, so that a replaced backup refuses.
   Epoch epoch;
   FileRange range;
-  bool may_read_disk = false;
+  DiskUse disk_use = DiskUse::kNever;
 
   bool is_valid() const { return range.end - range.begin <= kMaxFramePayloadBytes / 2; }
 };

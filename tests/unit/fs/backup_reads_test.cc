@@ -83,5 +83,62 @@ TEST(BackupReadsTest, BothCopiesServeAHotFile) {
   EXPECT_GE(count_requests<ReadSettledData>(requests), 6);
 }
 
+/// A file whose one chunk is on the disks of both copies, apart from its end.
+class SpilledBackupReadsTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kReadCount = 12;
+  static constexpr uint64_t kReadSize = 512 * kKiB;
+  static constexpr DiskFaults kLimitedDisk{.bytes_per_second = 100 * kMiB};
+
+  static ClusterOptions make_spilling_options() {
+    ClusterOptions options = make_options();
+    options.chunk_size = 8 * kMiB;
+    options.budget.store_bytes = kMiB;
+    options.budget.client_bytes = options.budget.reply_bytes = 16 * kMiB;
+    options.disk_bytes = 32 * kMiB;
+    return options;
+  }
+
+  SpilledBackupReadsTest() {
+    for (const NodeId node : {kPrimary, kBackup}) get_disk(node).set_faults(kLimitedDisk);
+    cluster.take_requests();
+  }
+
+  SimulatedDisk& get_disk(NodeId node) { return cluster.get_node(node).get_disk(); }
+
+  void read_ranges(bool are_concurrent) {
+    std::vector<Future<std::string>> reads;
+    for (uint64_t index = 0; index < kReadCount; ++index) {
+      reads.push_back(cluster.client.read_file(handle, index * kReadSize, kReadSize));
+      if (!are_concurrent) reads.back().get();
+    }
+    for (uint64_t index = 0; index < kReadCount; ++index)
+      EXPECT_TRUE(reads[index].get() == contents.substr(index * kReadSize, kReadSize));
+  }
+
+  TestCluster cluster{make_spilling_options()};
+  const std::string contents = make_contents(8 * kMiB);
+  const FileHandle handle = cluster.client.open_file(cluster.add_file(contents).id).get();
+};
+
+TEST_F(SpilledBackupReadsTest, PrimaryWithoutBacklogServesEachReadWithOneRequest) {
+  read_ranges(/*are_concurrent=*/false);
+  const std::vector<FrameSummary> requests = cluster.take_requests();
+  EXPECT_EQ(count_requests<ReadData>(requests), kReadCount);
+  EXPECT_EQ(count_requests<ReadSettledData>(requests), 0);
+}
+
+TEST_F(SpilledBackupReadsTest, BackupDiskTakesReadsFromAPrimaryWithBacklog) {
+  read_ranges(/*are_concurrent=*/true);
+  EXPECT_GE(get_disk(kBackup).get_statistics().read_bytes, 2 * kReadSize);
+  EXPECT_LE(get_disk(kPrimary).get_statistics().read_bytes, (kReadCount - 2) * kReadSize);
+}
+
+TEST_F(SpilledBackupReadsTest, FaultyBackupDiskLeavesTheReadsToThePrimary) {
+  get_disk(kBackup).set_faults({.read_error_probability = 0.5, .read_bit_flip_probability = 1});
+  read_ranges(/*are_concurrent=*/true);
+  EXPECT_GT(count_requests<ReadSettledData>(cluster.take_requests()), 0);
+}
+
 }  // namespace
 }  // namespace mayfly
