@@ -333,6 +333,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Core
 
+- [A node that serves one file to all others is evicted](bugs/core-hot-file-evicts-its-holder.md)
 - [`fallocate` could succeed without extending the file after a read-only period](bugs/core-allocation-trusts-survivor-size.md)
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
 - [The simulator's lock check can reject a shared lock whose conflicting holder has crashed](bugs/core-checker-misses-exit-of-lock-holder.md)

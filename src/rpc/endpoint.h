@@ -153,6 +153,9 @@ class Endpoint {
   /// Returns the totals of all partitions.
   EndpointTraffic get_traffic() const;
 
+  /// See `Transport::take_acknowledged_bytes`.
+  uint64_t take_acknowledged_bytes() { return transport_.take_acknowledged_bytes(); }
+
  private:
   enum class FrameKind : uint8_t;
 

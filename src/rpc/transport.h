@@ -90,6 +90,10 @@ class Transport {
 
   /// Sets the address for later connections to `peer`, which has restarted.
   virtual void set_address(NodeId peer, const std::string& address) = 0;
+
+  /// Returns how many sent bytes the peers' machines have acknowledged since the last call. Bytes
+  /// of a connection that has closed meanwhile may be missing. It has one caller in a node.
+  virtual uint64_t take_acknowledged_bytes() = 0;
 };
 
 }  // namespace mayfly

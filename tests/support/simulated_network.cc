@@ -53,6 +53,10 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   // Simulated frames are routed by node id.
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
 
+  uint64_t take_acknowledged_bytes() override {
+    return std::exchange(network_.delivered_bytes_[self_], 0);
+  }
+
   void deliver_frame(Origin origin, Frame frame) {
     const bool is_reply = origin.connection_id / kChannelCount / kMaxConnectionCount == self_.value;
     if (role_ == TransportRole::kClientOnly && !is_reply) return;
@@ -193,6 +197,7 @@ void SimulatedNetwork::schedule_delivery(Link link, uint32_t connection_id, cons
         if (destination == transports_.end() || blocked_links_.contains(link)) return;
         if (number < first_valid_frames_[link.second]) return;
         if (!survives_reset && reset_count != reset_counts_[link]) return;
+        delivered_bytes_[link.first] += count_frame_bytes(copy);
         destination->second->deliver_frame({link.first, connection_id}, std::move(copy));
       });
 }

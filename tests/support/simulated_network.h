@@ -121,6 +121,7 @@ class SimulatedNetwork {
   uint64_t link_bytes_per_second_ = 0;  ///< 0 means no limit.
   std::map<NodeId, SharedLink> outgoing_links_;
   std::map<NodeId, SharedLink> incoming_links_;
+  std::map<NodeId, uint64_t> delivered_bytes_;  ///< By source, until its transport takes them.
   std::set<Link> blocked_links_;
   std::map<Link, uint64_t> reset_counts_;
   std::map<NodeId, uint64_t> first_valid_frames_;

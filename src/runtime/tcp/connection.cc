@@ -58,6 +58,16 @@ void Connection::close() {
   owner_.get_executor().post([self = shared_from_this()] { self->owner_.handle_closed(*self); });
 }
 
+uint64_t Connection::take_acknowledged_bytes() {
+  // A concurrent send can only lower the difference. The socket is final once frames are sent.
+  const uint64_t sent_bytes = sent_bytes_;
+  const uint64_t uncounted_bytes = sent_bytes - acknowledged_bytes_;
+  const uint64_t byte_count =
+      uncounted_bytes - std::min(uncounted_bytes, count_unacknowledged_bytes(socket_->get()));
+  acknowledged_bytes_ += byte_count;
+  return byte_count;
+}
+
 void Connection::start_outgoing(ConnectionKey key, std::string address, Duration delay) {
   key_ = key;
   thread_->post_after(delay, [self = shared_from_this(), address = std::move(address)] {
@@ -163,6 +173,7 @@ Status Connection::flush_frames() {
       break;
     }
     writer_.commit(byte_count);
+    sent_bytes_ += byte_count;
   }
   return {};
 }

@@ -72,6 +72,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Resets the connection and drops its frames. Call it on any thread, outside the executor.
   void close();
 
+  /// Returns whether `take_acknowledged_bytes` has not yet returned all sent bytes.
+  bool has_uncounted_bytes() const { return sent_bytes_ != acknowledged_bytes_; }
+
+  /// See `Transport::take_acknowledged_bytes`. Call it only if `has_uncounted_bytes`.
+  uint64_t take_acknowledged_bytes();
+
  private:
   using FrameList = absl::InlinedVector<Frame, 1>;
 
@@ -124,6 +130,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::vector<Frame> queued_frames_;
 
   FrameWriter writer_;  ///< Belongs to the flush in progress.
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  uint64_t acknowledged_bytes_ = 0;  ///< Belongs to the caller of `take_acknowledged_bytes`.
 
   std::atomic<bool> is_delivery_check_scheduled_ = false;
 

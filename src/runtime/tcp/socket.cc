@@ -123,11 +123,15 @@ Result<size_t> receive_bytes(int socket, std::span<const iovec> segments) {
   return to_byte_count(::recvmsg(socket, &message, 0));
 }
 
+uint64_t count_unacknowledged_bytes(int socket) {
+  int byte_count = 0;
+  return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? static_cast<uint64_t>(byte_count) : 0;
+}
+
 DeliveryState get_delivery_state(int socket, Duration interval) {
-  int queued_bytes = 0;
   tcp_info info{};
   socklen_t size = sizeof(info);
-  if (::ioctl(socket, SIOCOUTQ, &queued_bytes) != 0 || queued_bytes == 0 ||
+  if (count_unacknowledged_bytes(socket) == 0 ||
       ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
     return DeliveryState::kComplete;
   }

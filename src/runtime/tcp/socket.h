@@ -34,6 +34,9 @@ Result<FileDescriptor> accept_connection(int listener);
 Result<size_t> send_bytes(int socket, std::span<const iovec> segments);
 Result<size_t> receive_bytes(int socket, std::span<const iovec> segments);
 
+/// Returns how many of the sent bytes the peer's kernel has not acknowledged.
+uint64_t count_unacknowledged_bytes(int socket);
+
 enum class DeliveryState : uint8_t {
   kComplete,  ///< The peer's kernel has acknowledged every byte.
   kPending,

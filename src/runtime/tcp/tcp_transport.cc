@@ -79,6 +79,23 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     close_peer_connections(outgoing_, peer);
   }
 
+  uint64_t take_acknowledged_bytes() override {
+    std::vector<ConnectionPointer> active_connections;
+    {
+      const std::lock_guard lock(mutex_);
+      for (const ConnectionTable* table : {&outgoing_, &incoming_}) {
+        for (const auto& [key, connection] : *table) {
+          if (connection->has_uncounted_bytes()) active_connections.push_back(connection);
+        }
+      }
+    }
+    uint64_t byte_count = 0;
+    for (const auto& connection : active_connections) {
+      byte_count += connection->take_acknowledged_bytes();
+    }
+    return byte_count;
+  }
+
  private:
   using ConnectionPointer = std::shared_ptr<Connection>;
   using ConnectionTable = absl::btree_map<ConnectionKey, ConnectionPointer>;

@@ -20,6 +20,7 @@ class MockTransport : public Transport {
   MOCK_METHOD(void, send_reply, (Origin, Frame), (override));
   MOCK_METHOD(void, disconnect_peer, (NodeId), (override));
   MOCK_METHOD(void, set_address, (NodeId, const std::string&), (override));
+  uint64_t take_acknowledged_bytes() override { return 0; }
 };
 
 /// A log of three nodes, without consensus.

@@ -24,6 +24,12 @@ struct TransferRequest {
   std::string data;
 };
 
+struct DownloadRequest {
+  static constexpr std::string_view kName = "test.download";
+  static constexpr Channel kChannel = Channel::kData;
+  using Reply = std::string;
+};
+
 /// Eight nodes, whose clients exchange data with a server for as long as both are members.
 class LoadedCluster : public MembershipCluster {
  public:
@@ -43,6 +49,11 @@ class LoadedCluster : public MembershipCluster {
         [=, this] { get_executor(client).spawn(run_client(client, server, flow)); });
   }
 
+  void start_download(NodeId client, NodeId server) {
+    get_executor(client).post(
+        [=, this] { get_executor(client).spawn(run_download(client, server)); });
+  }
+
   void start_all_clients(NodeId server, uint32_t clients_per_node = 1) {
     for (const NodeId client : get_running_nodes()) {
       for (uint32_t flow = 0; client != server && flow < clients_per_node; ++flow) {
@@ -57,6 +68,10 @@ class LoadedCluster : public MembershipCluster {
   bool has_waiting_shard() { return get_latest_view().count_shards(ShardState::kWaiting) > 0; }
 
  private:
+  Task<> run_download(NodeId client, NodeId server) {
+    std::ignore = co_await get_endpoint(client).call(server, DownloadRequest{});
+  }
+
   Task<> run_client(NodeId client, NodeId server, uint32_t flow) {
     const TransferRequest request{std::string(kTransferBytes, 'x')};
     while (true) {
@@ -147,6 +162,27 @@ TEST(DataPathTest, NodeWithASaturatedLinkIsNotEvicted) {
     cluster.get_network().set_link_faults(kNonVoter, {.packet_time = 20ms, .extra_latency = 60ms});
     cluster.start_all_clients(kNonVoter, 2);
     cluster.run_for(60s);
+    return cluster.count_evictions() == 0;
+  });
+}
+
+// All nodes ask for one file at once. The replies take 14 s, and overflow the holder's queue.
+TEST(DataPathTest, NodeThatSendsABacklogIsNotEvicted) {
+  check_rule("queued_bytes_count_as_sent", [](LoadedCluster& cluster) {
+    cluster.get_network().limit_links(8 * kMiB);
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      return frame.source == kNonVoter && frame.message_type == get_message_type<EchoRequest>()
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+    cluster.get_endpoint(kNonVoter).handle_calls<DownloadRequest>(
+        [](CallContext&, DownloadRequest) -> Task<Result<std::string>> {
+          co_return std::string(kTransferBytes, 'x');
+        });
+    for (uint32_t index = 0; index < 64 * kNonVoter.value; ++index) {
+      cluster.start_download({index % kNonVoter.value}, kNonVoter);
+    }
+    cluster.run_for(14s);
     return cluster.count_evictions() == 0;
   });
 }

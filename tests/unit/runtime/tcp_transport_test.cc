@@ -31,6 +31,23 @@ TEST(TcpTransportTest, CarriesRequestsAndRepliesOnEveryChannel) {
   }
 }
 
+TEST(TcpTransportTest, CountsAcknowledgedBytesOnce) {
+  LoopbackCluster cluster(2);
+  const auto server = cluster.start_node(0);
+  const auto client = cluster.start_node(1);
+  client->send_frame(0, Channel::kData, make_test_frame(1, 0, {kBlockSize, kBlockSize}));
+  // The reply carries the acknowledgement.
+  server->send_reply(server->take_delivery().origin, make_test_frame(1));
+  client->take_delivery();
+  uint64_t byte_count = 0;
+  const auto add_bytes = [&](Transport& transport) {
+    byte_count += transport.take_acknowledged_bytes();
+  };
+  while (byte_count < 2 * kBlockSize) client->call_transport(add_bytes);
+  client->call_transport(add_bytes);
+  EXPECT_LT(byte_count, 3 * kBlockSize);
+}
+
 TEST(TcpTransportTest, CarriesTheLargestFrameThroughASmallerPool) {
   LoopbackCluster cluster(2);
   cluster.options.request_bytes = kMiB;

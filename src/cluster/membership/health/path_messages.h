@@ -33,7 +33,7 @@ struct LoadRequest {
   static constexpr Channel kChannel = Channel::kControl;
 
   struct Reply {
-    bool is_receiving_bulk = false;  ///< See `TrafficMeter`.
+    bool is_moving_bulk = false;  ///< See `TrafficMeter`.
   };
 };
 

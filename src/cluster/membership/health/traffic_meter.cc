@@ -16,7 +16,7 @@ constexpr uint64_t kEquivalentBytesPerCall = 4 * kKiB;
 
 }  // namespace
 
-TrafficMeter::TrafficMeter(Executor& executor, const Endpoint& endpoint)
+TrafficMeter::TrafficMeter(Executor& executor, Endpoint& endpoint)
     : executor_(executor), endpoint_(endpoint) {
   executor_.spawn(run_sampling());
 }
@@ -34,15 +34,18 @@ Task<> TrafficMeter::run_sampling() {
       return bytes - std::min(bytes, echo_bytes);
     };
     const uint64_t received_bytes = subtract_echoes(end.received_bytes - start.received_bytes);
+    // The replies to all readers of one file are queued at once, and then take seconds to leave.
+    const uint64_t sent_bytes = subtract_echoes(is_bug_planted("queued_bytes_count_as_sent")
+                                                    ? end.sent_bytes - start.sent_bytes
+                                                    : endpoint_.take_acknowledged_bytes());
     const uint64_t other_bytes =
-        subtract_echoes(end.sent_bytes - start.sent_bytes) +
-        (end.served_call_count - start.served_call_count) * kEquivalentBytesPerCall;
+        sent_bytes + (end.served_call_count - start.served_call_count) * kEquivalentBytesPerCall;
     const double receive_rate = static_cast<double>(received_bytes) / seconds;
-    // Sent bytes are counted when they are queued, so their peak can exceed the link's rate.
     peak_rate = std::max(peak_rate, receive_rate);
     const double busy_rate = std::max(kMinBusyBytesPerSecond, peak_rate / kBusyRateDivisor);
     if (is_bug_planted("busy_node_suspected")) continue;
-    is_receiving_bulk_ = receive_rate >= busy_rate;
+    is_moving_bulk_ =
+        std::max(receive_rate, static_cast<double>(sent_bytes) / seconds) >= busy_rate;
     const double other_rate = static_cast<double>(other_bytes) / seconds;
     is_busy_ = receive_rate + other_rate >= busy_rate;
     is_near_peak_ = is_busy_ &&

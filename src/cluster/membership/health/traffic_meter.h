@@ -9,7 +9,7 @@ namespace mayfly {
 class TrafficMeter {
  public:
   /// Samples the counters of `endpoint` until `executor` stops.
-  TrafficMeter(Executor& executor, const Endpoint& endpoint);
+  TrafficMeter(Executor& executor, Endpoint& endpoint);
 
   /// Leaves an echo of `byte_count` in each direction out. Many of them would excuse a faulty node.
   void exclude_echo(uint64_t byte_count) { echo_bytes_ += byte_count; }
@@ -20,18 +20,18 @@ class TrafficMeter {
   /// As `is_busy`, with a quarter of the peak receive rate in one direction.
   bool is_near_peak() const { return is_near_peak_; }
 
-  /// Returns whether the node has just received much data, which proves that large packets arrive.
-  bool is_receiving_bulk() const { return is_receiving_bulk_; }
+  /// Returns whether the node has just received or delivered much data, so large packets pass.
+  bool is_moving_bulk() const { return is_moving_bulk_; }
 
  private:
   Task<> run_sampling();
 
   Executor& executor_;
-  const Endpoint& endpoint_;
+  Endpoint& endpoint_;
   uint64_t echo_bytes_ = 0;  ///< Since the last sample.
   bool is_busy_ = false;
   bool is_near_peak_ = false;
-  bool is_receiving_bulk_ = false;
+  bool is_moving_bulk_ = false;
 };
 
 }  // namespace mayfly
