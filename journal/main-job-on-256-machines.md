@@ -11,3 +11,62 @@ cannot run 16,384 workers. So only separate machines can answer these:
 4. The only all-to-all on 1,000 machines failed with `EIO`. Does today's code?
 
 The smallest sets of machines that answer them are 16 and 256 of two cores, and 1,000 of one core.
+
+## Method
+
+`python3 -m benchmarks.storms main-job --projections 256 --projection-size 1MB --slab-reads 128 -- --memory 2500M --disk 4G`
+at commit `66544407`, with 64 preloaded processes a node. The machines were VMs of 2 cores (the coordinator's had 4) on
+shared hosts. Their network is tunnelled through those cores, with a round trip of 2 ms and an MTU of 60,000. Their
+processors can differ by a factor of 2, and speeds vary between runs. A second store on the same machines was the archive, so
+a destroyed machine hit both stores. Projections are smaller than the real ones because their sizes have a heavy tail: with 64
+of 3.75 MB, a single file would decide a node's time.
+
+A machine was destroyed when rank 0 was halfway through its intermediates. Its workers repeated that phase on other nodes once
+their connections had been silent for 15 s.
+
+## Results
+
+Seconds; one run in each cell unless it has several figures.
+
+| | 16 machines | 16, the leader destroyed | 256 | 256, one destroyed | 256, ranks 0 to 3 destroyed |
+|---|---|---|---|---|---|
+| Raw TCP, MiB/s a node | 328, 310 | | 187 | | |
+| Stage-in | 11.7, 8.7 | 5.9 | 27.5 | 21.6 | 23.8 |
+| Read projections | 4.1, 3.8 | 3.7 | 16.2 | 12.0 | 15.9 |
+| Read slabs | 2.2, 3.1 | 2.6 | 20.3 | 22.9 | 19.8 |
+| Write intermediates | 8.6, 8.6 | 16.7; survivors 10.2 | 18.0 | 17.7 | 31.5 |
+| Its longest call | 3.6, 3.4 | 6.1 | 8.5 | 8.6 | 16.1 |
+| Read intermediates | 8.3, 7.6 | 9.2 | 33.1 | 23.7 | 22.7 |
+| Write the shared checkpoint | 17.3, 8.2 | 9.8 | 16.7 | 16.9 | 19.3 |
+| Write results | 4.4, 3.8 | 3.7 | 5.6 | 5.4 | 7.3 |
+| Remove intermediates | 7.1, 3.0 | 4.4 | 10.2 | 7.4 | 5.7 |
+| Stage-out | 6.4, 6.2 | 6.2 | 31.0 | 35.3 | 28.3 |
+| All phases, with staging | 74.3, 55.9 | 65.9 | 188.5 | 174.6 | 186.7 |
+| Evictions of live nodes | 0, 0 | 0 | 1 | 2 | 2 |
+| Workers' requests, busiest node over the mean | 1.09, 1.15 | 1.27 | 2.50 | 2.76 | 2.56 |
+
+1. **Missed.** The job kept 35% of its rate for each node, and raw TCP 59%: that is 59% relative to it, not 80%.
+2. **Not shown.** The run with a destroyed machine was not longer, but runs differ by more than 5 s. The eviction came 3.0 s
+   after the destruction, and 2.8 to 3.5 s for the chassis with the leader.
+3. **Yes.** No call failed and no byte was wrong in any run. The first run on 256 machines ended at its eviction count, before
+   its results were read back; the storm now checks that count last. All three runs **failed** that check.
+4. **Unanswered.** No more than 500 machines were available.
+
+## What the time went to
+
+Each machine recorded its processor time and sent bytes every second in the last run.
+
+- **Stolen processor time.** Nearly all nodes had read their intermediates after 8 s, as on 16 machines. For the other 14 s, fewer than
+  17 machines were sending, and the busiest of them lost 0.6 to 1 of its 2 cores to its host. A phase ends with its slowest machine, and
+  raw TCP is measured for a fixed time, so the comparison is harsher than its name. One eviction was of such a machine, which lost both
+  cores for 10 s.
+- **Hot files.** All ranks read slabs of the same 128 files in the same order. Two holders sent 1 and 2.2 GB while the others idled, and
+  [were evicted for it](bugs/core-hot-file-evicts-its-holder.md). The benchmark exaggerates this, since 16,384 slabs cover a file of 1 MB
+  786 times. Passing a hot file on from node to node is not built.
+- **Stage-out** copied a steady 1,000 files a second for the whole store. The node that ran the command used 1.3 cores, and the others idled.
+- **Serial calls of a node.** On 16 machines already, the 64 MB of a node's part of the shared checkpoint took as long as 512 MB of
+  intermediates: 5.6 ms for each write. An unlink took 12 to 27 ms of its node's time. Local runs have two processes a node and no
+  latency, and showed neither.
+
+I first suspected the SSD for the slow checkpoint, and then the count of calls after which a process takes the fast paths. With
+`--disk 0` it took 7.9 s, and with `MAYFLY_FAST_PATHS=always` 9.1 s. The latter did bring the removal down to 2.0 s.
