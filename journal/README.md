@@ -430,6 +430,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Mount
 
+- [A write in flight at a daemon's crash can give `EIO`, which the manual did not list](bugs/mount-crash-gives-undocumented-eio.md)
 - [A mapped read hung and raised `SIGBUS` beside another node's writes and truncates](bugs/mount-announced-page-stalls-beside-truncate.md)
 - [A mapped store into a growing file zeroed other nodes' acknowledged writes](bugs/mount-announced-page-zeroes-writes.md)
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
