@@ -15,6 +15,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/check.h"
+#include "base/shared_pages.h"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 #include <sanitizer/asan_interface.h>
@@ -218,12 +219,14 @@ PageCache& get_page_cache() {
 }  // namespace
 
 std::byte* allocate_arena_page() {
+  if (std::byte* shared_page = take_selected_shared_page()) return shared_page;
   std::byte* page = get_page_cache().take_page();
   ASAN_UNPOISON_MEMORY_REGION(page, kArenaPageSize);
   return page;
 }
 
 void free_arena_page(std::byte* page) {
+  if (try_free_shared_page(page)) return;
   ASAN_POISON_MEMORY_REGION(page, kArenaPageSize);
   get_page_cache().return_page(page);
 }

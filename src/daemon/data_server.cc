@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "base/shared_pages.h"
 #include "daemon/background_log.h"
 #include "daemon/control_server.h"
 #include "daemon/node_checks.h"
@@ -52,6 +53,12 @@ class DataServer {
 
   Status start_serving(MountDescriptors descriptors, const Mount& mount) {
     limit_memory();
+    ASSIGN_OR_RETURN(block_memory_,
+                     ipc::SharedMemory::create(
+                         "mayfly-blocks", get_shared_page_bytes() + get_budget().block_cache_bytes,
+                         ipc::ClientAccess::kReadOnly));
+    RETURN_IF_ERROR(
+        create_shared_pages(block_memory_.mapping.get_bytes().first(get_shared_page_bytes())));
     ASSIGN_OR_RETURN(
         executor_,
         ThreadedExecutor::create(
@@ -63,9 +70,6 @@ class DataServer {
       disk_ =
           create_striped_file_disk(executor_->get_partitions().server,
                                    std::move(options_.disk_files), options_.resources.disk_bytes);
-    ASSIGN_OR_RETURN(block_memory_,
-                     ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
-                                               ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
     charging_file_system_ =
         create_charging_file_system(get_application_file_system(), node_->get_client_memory());
@@ -82,9 +86,11 @@ class DataServer {
                                fuse_server_->get_kernel_files(),
                                block_memory_.descriptor.get(),
                                fuse_server_->get_read_mount(),
-                               &fuse_server_->get_client_mutations()};
-    ASSIGN_OR_RETURN(ipc_server_, ipc::Server::create(*executor_, context, mount.get_source_name(),
-                                                      get_budget().ipc_bytes));
+                               &fuse_server_->get_client_mutations(),
+                               get_shared_page_bytes()};
+    ASSIGN_OR_RETURN(ipc_server_,
+                     ipc::Server::create(*executor_, context, mount.get_source_name(),
+                                         get_budget().ipc_bytes - get_shared_page_bytes()));
     RETURN_IF_ERROR(create_s3_server());
     control_server_.emplace(std::move(options_.control_listener.socket),
                             ControlService::kDataProcess, secret_, 0,
@@ -97,6 +103,10 @@ class DataServer {
   using StagingSlot = std::shared_ptr<std::unique_ptr<StagingSession>>;
 
   const MemoryBudget& get_budget() const { return options_.resources.budget; }
+
+  uint64_t get_shared_page_bytes() const {
+    return compute_shared_page_bytes(get_budget().readahead_bytes);
+  }
 
   void limit_memory() const {
     const uint64_t arena_count =
@@ -154,7 +164,7 @@ class DataServer {
     budget.client_bytes -= write_behind_bytes;
     node_.emplace(*cluster_, *store_,
                   NodeOptions{layout, budget, options_.settings.io_timeout,
-                              block_memory_.mapping.get_bytes()});
+                              block_memory_.mapping.get_bytes().subspan(get_shared_page_bytes())});
     create_staging(layout);
     if (write_behind_bytes > 0) {
       write_behind_ = create_write_behind_file_system(

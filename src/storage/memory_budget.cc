@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/page_arena.h"
+#include "base/shared_pages.h"
 #include "base/units.h"
 
 namespace mayfly {
@@ -77,7 +78,8 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .backfill_receive_bytes = pool_bytes > kMinPoolBytes ? pool_bytes : 0,
                       .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes) / 4 * 3,
                       .mapped_page_bytes = compute_mapped_page_bytes(memory_bytes),
-                      .ipc_bytes = compute_ipc_bytes(memory_bytes),
+                      .ipc_bytes = compute_ipc_bytes(memory_bytes) +
+                                   compute_shared_page_bytes(pool_bytes - kMinPoolBytes),
                       .staging_bytes = pool_bytes,
                       .s3_bytes = std::clamp(memory_bytes / 512, 512 * kKiB, kMaxPoolBytes),
                       .metadata_cache_bytes = compute_metadata_cache_bytes(memory_bytes),

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "client/library/call_scope.h"
 #include "client/library/clock.h"
@@ -57,6 +58,18 @@ ipc::Reply Call::wait_for_reply() {
   return connection_->wait_for_completion(slot) ? slot.reply : ipc::Reply{ipc::kUseMount};
 }
 
+const std::byte* Call::get_lent_bytes(size_t index) const {
+  uint32_t offset = 0;
+  std::memcpy(&offset, get_buffer() + index * sizeof(offset), sizeof(offset));
+  return &connection_->regions_[ipc::kBlockRegion].get_bytes()[offset];
+}
+
+bool Call::return_loan() {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  connection_->header_.returned_slots |= SlotMask{1} << get_slot_index();
+  return connection_->header_.has_ended == 0;
+}
+
 void Call::Releaser::operator()(Connection* connection) const { connection->release_slots(slots); }
 
 Connection* Connection::connect_to_daemon(std::string_view socket_name, void* storage) {
@@ -92,7 +105,7 @@ Connection::Connection(PrivateDescriptor& socket, Duration max_clock_offset,
           *reinterpret_cast<ipc::SessionHeader*>(regions_[ipc::kSessionRegion].get_bytes().data())),
       buffer_(regions_[ipc::kSessionRegion].get_bytes().subspan(sizeof(ipc::SessionHeader))),
       mirror_(regions_[ipc::kMirrorRegion].get_bytes(), max_clock_offset),
-      blocks_(regions_[ipc::kBlockRegion].get_bytes()),
+      blocks_(regions_[ipc::kBlockRegion].get_bytes().subspan(header_.shared_page_bytes)),
       read_mount_(read_mount) {}
 
 Call Connection::begin_call(size_t buffer_size, bool may_wait) {

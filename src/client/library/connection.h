@@ -27,6 +27,12 @@ class Call {
   /// The error is `kUseMount` if the connection has become unusable.
   ipc::Reply wait_for_reply();
 
+  /// Returns the lent bytes of the block with `index` in a reply.
+  const std::byte* get_lent_bytes(size_t index) const;
+
+  /// Follows each reply with `is_lent`. Returns whether its bytes have been valid until now.
+  bool return_loan();
+
  private:
   friend class Connection;
 
@@ -53,12 +59,18 @@ class Connection {
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }
   const ReadMountLink& get_read_mount() const { return read_mount_; }
+  bool has_shared_pages() const { return header_.shared_page_bytes > 0; }
   size_t get_buffer_size() const { return buffer_.size(); }
 
   /// Reserves a slot with `buffer_size` bytes, at most `get_buffer_size()`. Fails if the connection
   /// is unusable, or if it would have to wait and `may_wait` is false. Waiting threads are served
   /// in order, and before all others. A thread that has a call must not wait.
   Call begin_call(size_t buffer_size, bool may_wait = true);
+
+  /// Lets the daemon reuse the pages of the returned loans without waiting for the next request.
+  void announce_returned_loans() {
+    if (header_.returned_slots != 0 && header_.is_polled == 0) ring_doorbell();
+  }
 
   /// Tells the daemon's prefetcher of bytes that have been read from `get_blocks()`.
   void record_hit(FileId file, uint64_t offset, uint64_t length) {

@@ -63,8 +63,11 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
   uint64_t cached_length = 0;
   if (const auto file = connection->get_mirror().find_attributes(id)) {
     length = std::clamp<int64_t>(static_cast<int64_t>(file->size) - offset, 0, length);
-    if (!cursor.is_writable(length)) return kUseMount;
-    cached_length = copy_cached_bytes(connection->get_blocks(), *file, offset, length, cursor);
+    // `transfer_data` checks the memory of each piece, while later ones are in flight.
+    if (connection->get_blocks().contains({id, file->version, offset / kBlockSize})) {
+      if (!cursor.is_writable(length)) return kUseMount;
+      cached_length = copy_cached_bytes(connection->get_blocks(), *file, offset, length, cursor);
+    }
     if (cached_length > 0) connection->record_hit(id, offset, cached_length);
   }
   const ipc::Request request = {.file = id,

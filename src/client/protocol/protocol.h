@@ -90,7 +90,9 @@ struct HelloMessage {
 
 enum class Operation : uint8_t {
   /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer. For a
-  /// descriptor of the read mount, `handle` is 0.
+  /// descriptor of the read mount, `handle` is 0. Unless `flags` is 0, it is the size of the
+  /// buffer,
+  /// which may be less than `length`, and the reply may have `is_lent`.
   kRead,
   /// Writes `length` bytes of the buffer. `handle` may be 0, and `flags` is the handle's epoch: see
   /// `ClientWrite`. `Reply::length` is the handle, or the epoch after `kRepeatWithEpoch`.
@@ -115,6 +117,9 @@ struct Request {
 
 struct Reply {
   int32_t error = 0;
+  /// The bytes of a `kRead` are in the block region. The buffer has their `uint32_t` offset there,
+  /// one for each block of the file that they touch. The client then sets `returned_slots`.
+  bool is_lent = false;
   uint64_t length = 0;
 };
 
@@ -145,6 +150,10 @@ struct alignas(4 * kKiB) SessionHeader {
   /// The client that makes it non-zero sends a doorbell byte, unless it then finds `is_polled` set.
   std::atomic<SlotMask> submitted_slots;
   std::atomic<uint8_t> is_polled;
+  std::atomic<uint8_t>
+      has_ended;  ///< The daemon sets it before it reuses the pages that it has lent.
+  std::atomic<SlotMask> returned_slots;  ///< Of the replies with `is_lent` that have been copied.
+  uint32_t shared_page_bytes;            ///< The offset of the `BlockTable` in the block region.
   std::array<Slot, kSlotCount> slots;
   AccessLog access_log;
 };

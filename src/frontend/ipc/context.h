@@ -23,6 +23,7 @@ struct Context {
   int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
   ReadMount* read_mount = nullptr;
   ClientMutations* mutations = nullptr;  ///< Without it, all changes use the mount.
+  uint64_t shared_page_bytes = 0;        ///< They precede the table in `block_region`.
 };
 
 }  // namespace mayfly::ipc

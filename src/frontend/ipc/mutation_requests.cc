@@ -20,7 +20,8 @@ Task<Reply> serve_write(const Context& context, Request request, std::span<std::
        buffer.first(request.length), link});
   if (!result) co_return Reply{result.get_error().to_errno()};
   if (result->outcome == kStored) co_return Reply{.length = result->handle.value};
-  if (result->outcome == kOutdatedEpoch) co_return Reply{kRepeatWithEpoch, result->epoch};
+  if (result->outcome == kOutdatedEpoch)
+    co_return Reply{.error = kRepeatWithEpoch, .length = result->epoch};
   co_return Reply{result->outcome == kAmbiguousHandle ? kRepeatWithHandle : kUseMount};
 }
 

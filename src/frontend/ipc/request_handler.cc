@@ -19,14 +19,37 @@ std::optional<FileHandle> find_read_handle(const Context& context, const Request
                                                                : std::nullopt;
 }
 
-Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer) {
+/// Passes `data` to the client, in `loan` or else in `buffer`. Returns false if neither has room.
+Task<bool> deliver_data(ReadResult& data, const Request& request, std::span<std::byte> buffer,
+                        ReadLoan& loan) {
+  const bool fits_buffer = data.length <= (request.flags != 0 ? request.flags : buffer.size());
+  const uint64_t unshared_bytes = request.flags != 0 ? count_unshared_bytes(data) : data.length;
+  const bool should_lend = !fits_buffer || unshared_bytes < data.length;
+  bool is_lent = false;
+  co_await RunUnlocked(
+      [&] {
+        is_lent = should_lend && lend_pages(data, request.offset, loan, buffer);
+        if (!is_lent) loan.pages.clear();
+        if (!is_lent && fits_buffer)
+          copy_blocks(data.blocks, request.offset, buffer.first(data.length));
+        data.blocks.clear();
+      },
+      unshared_bytes >= kMinBulkBytes);
+  Credit credit = std::move(data.credit);
+  if (is_lent) loan.credit = std::move(credit);
+  co_return is_lent || fits_buffer;
+}
+
+Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer,
+                       ReadLoan& loan) {
   // Once a file of the read mount has a writer, the kernel's GETATTR must update its mappings.
   const auto needs_revalidation = [&] {
     return request.handle == 0 && !context.cache.export_file(request.file);
   };
   if (needs_revalidation()) co_return Reply{kUseMount};
   const std::optional<FileHandle> handle = find_read_handle(context, request);
-  if (request.length > std::min<uint64_t>(buffer.size(), kMaxIoSize) ||
+  if (request.length > kMaxIoSize ||
+      (request.flags != 0 ? request.flags : request.length) > buffer.size() ||
       request.offset > kMaxFileSize || !handle ||
       context.kernel_files.may_be_mapped(request.file)) {
     co_return Reply{kUseMount};
@@ -34,28 +57,23 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
   Result<ReadResult> data =
       co_await context.file_system.read_file(*handle, request.offset, request.length);
   if (!data) co_return Reply{data.get_error().to_errno()};
-  co_await RunUnlocked(
-      [&] {
-        copy_blocks(std::exchange(data->blocks, {}), request.offset, buffer.first(data->length));
-      },
-      data->length >= kMinBulkBytes);
-  data->credit = {};
+  if (!co_await deliver_data(*data, request, buffer, loan)) co_return Reply{kUseMount};
   if (request.handle != 0) {
     co_await context.kernel_files.revalidate_after_read(
         *handle, data->length > 0 ? request.offset + data->length : 0);
     context.cache.export_file(request.file);
   }
   if (needs_revalidation()) co_return Reply{kUseMount};
-  co_return Reply{.length = data->length};
+  co_return Reply{.is_lent = !loan.pages.empty(), .length = data->length};
 }
 
 }  // namespace
 
 Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer,
-                           ChainedWrite* link) {
+                           ChainedWrite* link, ReadLoan& loan) {
   switch (request.operation) {
     case Operation::kRead:
-      return serve_read(context, request, buffer);
+      return serve_read(context, request, buffer, loan);
     case Operation::kWrite:
       return serve_write(context, request, buffer, link);
     case Operation::kResolvePath:

@@ -2,12 +2,13 @@
 
 #include "client/protocol/protocol.h"
 #include "frontend/ipc/context.h"
+#include "frontend/ipc/read_loan.h"
 
 namespace mayfly::ipc {
 
 /// Runs on the executor. `request` may hold any values. `buffer` reaches from the request's part to
 /// the end of the client's buffer.
 Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer,
-                           ChainedWrite* link);
+                           ChainedWrite* link, ReadLoan& loan);
 
 }  // namespace mayfly::ipc

@@ -10,6 +10,9 @@
 namespace mayfly::ipc {
 namespace {
 
+/// A stopped client keeps its loans, but not for long the credit that other reads and writes need.
+constexpr Duration kLoanCreditTimeout = 100ms;
+
 /// Returns 0 for a process outside this PID namespace.
 pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
 
@@ -35,6 +38,7 @@ Session::Session(Executor& executor, const Context& context, MirrorWriter& mirro
       process_{get_peer_process_id(socket_->get()), ::getsid} {}
 
 void Session::start_serving() {
+  header_.shared_page_bytes = static_cast<uint32_t>(context_.shared_page_bytes);
   executor_.post([this] {
     context_.prefetcher.add_log(process_.id, header_.access_log);
     publish_lease();
@@ -59,11 +63,17 @@ void Session::receive_doorbell() {
 }
 
 bool Session::poll_events() {
-  if (!is_polled_ || (header_.submitted_slots == 0 && !header_.access_log.is_batch_ready()))
+  if (!is_polled_ || (header_.submitted_slots == 0 && header_.returned_slots == 0 &&
+                      !header_.access_log.is_batch_ready()))
     return false;
   header_.access_log.take_batch();
   IoThread::record_request();
-  executor_.post([this, slots = header_.submitted_slots.exchange(0)] { start_requests(slots); });
+  // A slot is returned before it is submitted again, so the masks are read in the opposite order.
+  const SlotMask slots = header_.submitted_slots.exchange(0);
+  executor_.post([this, slots, returned_slots = header_.returned_slots.exchange(0)] {
+    end_loans(returned_slots | slots);
+    start_requests(slots);
+  });
   return true;
 }
 
@@ -98,6 +108,19 @@ std::shared_ptr<ChainedWrite> Session::link_request(const Request& request, size
   return links_[index] = link;
 }
 
+void Session::end_loans(SlotMask slots) {
+  for (; slots != 0; slots &= slots - 1) loans_[std::countr_zero(slots)] = {};
+}
+
+void Session::add_loan(size_t index, ReadLoan loan) {
+  loans_[index] = std::move(loan);
+  if (credit_timer_) return;
+  credit_timer_ = executor_.start_timer(executor_.get_time() + kLoanCreditTimeout, [this] {
+    for (ReadLoan& old_loan : loans_) old_loan.credit = {};
+    credit_timer_.reset();
+  });
+}
+
 // A client that finds the lease expired sends a request, so renewals need no notification.
 void Session::publish_lease() {
   const Membership& membership = context_.membership;
@@ -109,11 +132,13 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
   const Request request = copy_request(slot);
   const std::shared_ptr<ChainedWrite> link = link_request(request, index);
+  ReadLoan loan;
   const Reply reply =
       co_await handle_request(context_, request, buffer.subspan(buffer.size() / kSlotCount * index),
-                              link.get())
+                              link.get(), loan)
           .bind_process(process_);
   if (link) link->finish(/*is_stored=*/false);
+  if (reply.is_lent) add_loan(index, std::move(loan));
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();
@@ -126,6 +151,9 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
 Task<> Session::end_session(std::shared_ptr<Session> self) {
   context_.prefetcher.remove_log(process_.id, header_.access_log);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
+  if (credit_timer_) executor_.cancel_timer(*credit_timer_);
+  header_.has_ended = 1;  // A client that has closed its socket may still be copying.
+  end_loans(~SlotMask{0});
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }
 

@@ -33,6 +33,8 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   void end_polling() override;
   void start_requests(SlotMask slots);
   std::shared_ptr<ChainedWrite> link_request(const Request& request, size_t index);
+  void end_loans(SlotMask slots);
+  void add_loan(size_t index, ReadLoan loan);
   void publish_lease();
   Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
   Task<> end_session(std::shared_ptr<Session> self);
@@ -51,6 +53,8 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   SlotMask busy_slots_ = 0;
   uint32_t last_serial_ = 0;
   std::array<std::shared_ptr<ChainedWrite>, kSlotCount> links_;  ///< Of each slot's last request.
+  std::array<ReadLoan, kSlotCount> loans_;
+  std::optional<TimerId> credit_timer_;
   Condition slot_finished_;
 };
 

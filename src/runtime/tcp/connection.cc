@@ -280,7 +280,8 @@ void Connection::deliver_frames(FrameList frames) {
 
 Status Connection::request_admission() {
   if (!is_incoming_ || !parser_.has_payload()) {
-    parser_.admit_frame(Credit());
+    const bool is_large_read = key_.channel == Channel::kData && key_.index >= kFirstBulkIndex;
+    parser_.admit_frame(Credit(), /*prefers_shared_pages=*/is_large_read);
     return {};
   }
   if (!credit_pool_) {

@@ -3,6 +3,8 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/shared_pages.h"
+
 namespace mayfly {
 namespace {
 
@@ -37,9 +39,10 @@ uint64_t FrameParser::get_memory_bytes() const {
          header_.buffer_count * kBufferOverheadBytes;
 }
 
-void FrameParser::admit_frame(Credit credit) {
+void FrameParser::admit_frame(Credit credit, bool prefers_shared_pages) {
   MAYFLY_CHECK(state_ == State::kNeedsAdmission);
   frame_.header = {header_.kind, header_.message_type, header_.call_id};
+  prefers_shared_pages_ = prefers_shared_pages;
   frame_.credit = std::move(credit);
   frame_.body.bytes.resize(header_.body_bytes);
   buffer_sizes_.resize(header_.buffer_count);
@@ -87,7 +90,8 @@ void FrameParser::allocate_payload() {
   for (const uint16_t size : sizes) {
     Buffer& buffer = frame_.body.payload.emplace_back();
     if (size == 0) continue;
-    buffer = Buffer::allocate(size);
+    if (prefers_shared_pages_ && size == kBlockSize) buffer = try_allocate_shared_buffer();
+    if (buffer.size() == 0) buffer = Buffer::allocate(size);
     destination_.append(buffer.data(), size);
   }
   section_ = Section::kPayload;

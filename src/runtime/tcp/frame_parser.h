@@ -43,7 +43,8 @@ class FrameParser {
   /// Returns whether the input so far ends inside an admitted frame that has payload.
   bool is_receiving_payload() const { return section_ != Section::kHeader && has_payload(); }
 
-  void admit_frame(Credit credit);
+  /// With `prefers_shared_pages`, full blocks are received into shared pages while any are free.
+  void admit_frame(Credit credit, bool prefers_shared_pages = false);
   Frame take_frame();
 
  private:
@@ -55,6 +56,7 @@ class FrameParser {
 
   State state_ = State::kNeedsInput;
   Section section_ = Section::kHeader;
+  bool prefers_shared_pages_ = false;
   WireHeader header_{};
   std::vector<WireUint16> buffer_sizes_;
   Frame frame_;
