@@ -13,6 +13,8 @@ from ..comparison.table import print_table
 from .store import Build, Usage
 from .workloads import GB, WORKLOADS, Load
 
+MAX_TCP_RATE = 25  # GB/s, as two nodes at 100 Gbit/s.
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.node_limit", description=__doc__)
@@ -49,6 +51,17 @@ def run_busy_workers(count: int, metrics: Metrics) -> Iterator[None]:
             metrics["cores of the busy workers"] = usage.processor_seconds / usage.seconds
 
 
+def add_tcp_shares(metrics: Metrics, tcp_rate: float) -> Metrics:
+    """Follows each rate with its share of `tcp_rate`, in GB/s."""
+    result: Metrics = {}
+    for name, value in metrics.items():
+        result[name] = value
+        if name.endswith(": GB/s"):
+            share = value / min(tcp_rate, MAX_TCP_RATE)
+            result[name.replace("GB/s", "% of raw TCP")] = 100 * share
+    return result
+
+
 def main() -> None:
     arguments = parse_arguments()
     load = Load(arguments.processes, [1024 * size for size in arguments.call_kib],
@@ -66,6 +79,8 @@ def main() -> None:
                 metrics: Metrics = {}
                 with run_busy_workers(arguments.busy_workers, metrics):
                     metrics |= WORKLOADS[workload](build, load)
+                if "tcp" in tables:
+                    metrics = add_tcp_shares(metrics, tables["tcp"]["iperf"][-1]["GB/s"])
                 tables[workload][column].append(metrics)
     for workload, runs in tables.items():
         print_table(workload, runs)
