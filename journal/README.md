@@ -838,6 +838,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The death of the launching host](launcher-loss.md)
 - [Keeping 1,000 nodes from overloading their leader](leader-overload.md)
 - [What became of the testers' leads](leads.md)
+- [Lending receive buffers to clients](lent-reads.md)
 - [Placing data on its writer's node, and reading from backups](local-placement.md)
 - [The main job on 256 machines](main-job-on-256-machines.md)
 - [Many waiters for one lock](lock-queues.md)

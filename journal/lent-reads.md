@@ -1,0 +1,43 @@
+# Lending receive buffers to clients
+
+## Problem
+
+A remote byte was copied four times: into the socket, out of it, into the client's buffer, and into the application's. The main job's
+`read-intermediates` (3.8 GB, the VM of [pipelined writes](pipelined-writes.md)) kept 20 cores busy for 0.52 s. Without polling, in processor
+seconds:
+
+| Work | Seconds |
+|---|---|
+| The daemon's copy into the client's buffer | 1.10 |
+| The copy into the socket; out of it | 0.96; 0.83 |
+| The client's copy | 0.95 |
+| The benchmark's check of the bytes | 0.63 |
+| Checksums | 0.40 |
+| The client's check that its memory is writable, made twice | 0.38 |
+| Everything else, mostly TCP and wake-ups | 3.4 |
+
+A piece of 512 KiB spent 210 µs waiting for its data, 180 µs being copied by the daemon, and 630 µs in the queue of the bulk thread for that copy.
+
+On real machines with 64 processes a node, most processes have a small buffer. Their reads were cut into pieces of 16 to 128 KiB, which the
+daemon took for small reads.
+
+## Options
+
+µs for each MiB, from a program with one thread on each side, on that VM.
+
+| Option | Result |
+|---|---|
+| `process_vm_writev` into the application's buffer | 460, against 200 for a copy. It would also write into a program that has called `execve` |
+| `process_vm_readv`, for writes | 145, against 81 for a copy |
+| `vmsplice` and `splice` in place of `sendmsg` | Sender and receiver: 132 and 210, against 166 and 153. No gain on loopback, and the pages must stay unchanged for an unknown time |
+| The whole arena in shared memory | Not built: shared memory usually has no huge pages |
+| **A small pool of shared pages, into which replies to large reads are received** | **Chosen** |
+
+The reply to a client then lists offsets in the pool. Local, fragmented and missing blocks are copied into free pages, so a piece has 512 KiB whatever the
+size of the client's buffer. If no page is free, the daemon uses that buffer, or the client repeats the read through the kernel.
+
+A loan keeps the read's credit, which bounds the loans in progress. A stopped client loses the credit after 100 ms, and keeps the pages. The
+pool takes up to 1/128 of `--memory`, at most 256 MiB, and nothing on a node of 512 MiB.
+
+The client now copies 16 KiB at a time, for which glibc uses `rep movsb`. From a page to an address 16 bytes above a page, as `malloc` returns, that took 366 µs for
+each MiB on this processor, against 81 in the other direction. So the client has its own loop.
