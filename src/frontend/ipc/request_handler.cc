@@ -21,27 +21,27 @@ std::optional<FileHandle> find_read_handle(const Context& context, const Request
 
 /// Passes `data` to the client, in `loan` or else in `buffer`. Returns false if neither has room.
 Task<bool> deliver_data(ReadResult& data, const Request& request, std::span<std::byte> buffer,
-                        ReadLoan& loan) {
+                        ReadLoan* loan) {
   const bool fits_buffer = data.length <= (request.flags != 0 ? request.flags : buffer.size());
   const uint64_t unshared_bytes = request.flags != 0 ? count_unshared_bytes(data) : data.length;
   const bool should_lend = !fits_buffer || unshared_bytes < data.length;
   bool is_lent = false;
   co_await RunUnlocked(
       [&] {
-        is_lent = should_lend && lend_pages(data, request.offset, loan, buffer);
-        if (!is_lent) loan.pages.clear();
+        is_lent = should_lend && lend_pages(data, request.offset, *loan, buffer);
+        if (should_lend && !is_lent) loan->pages.clear();
         if (!is_lent && fits_buffer)
           copy_blocks(data.blocks, request.offset, buffer.first(data.length));
         data.blocks.clear();
       },
       unshared_bytes >= kMinBulkBytes);
   Credit credit = std::move(data.credit);
-  if (is_lent) loan.credit = std::move(credit);
+  if (is_lent) loan->credit = std::move(credit);
   co_return is_lent || fits_buffer;
 }
 
 Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer,
-                       ReadLoan& loan) {
+                       ReadLoan* loan) {
   // Once a file of the read mount has a writer, the kernel's GETATTR must update its mappings.
   const auto needs_revalidation = [&] {
     return request.handle == 0 && !context.cache.export_file(request.file);
@@ -64,13 +64,13 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
     context.cache.export_file(request.file);
   }
   if (needs_revalidation()) co_return Reply{kUseMount};
-  co_return Reply{.is_lent = !loan.pages.empty(), .length = data->length};
+  co_return Reply{.is_lent = loan != nullptr && !loan->pages.empty(), .length = data->length};
 }
 
 }  // namespace
 
 Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer,
-                           ChainedWrite* link, ReadLoan& loan) {
+                           ChainedWrite* link, ReadLoan* loan) {
   switch (request.operation) {
     case Operation::kRead:
       return serve_read(context, request, buffer, loan);

@@ -7,8 +7,8 @@
 namespace mayfly::ipc {
 
 /// Runs on the executor. `request` may hold any values. `buffer` reaches from the request's part to
-/// the end of the client's buffer.
+/// the end of the client's buffer. A `kRead` with `flags` needs `loan`.
 Task<Reply> handle_request(const Context& context, Request request, std::span<std::byte> buffer,
-                           ChainedWrite* link, ReadLoan& loan);
+                           ChainedWrite* link = nullptr, ReadLoan* loan = nullptr);
 
 }  // namespace mayfly::ipc

@@ -135,7 +135,7 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   ReadLoan loan;
   const Reply reply =
       co_await handle_request(context_, request, buffer.subspan(buffer.size() / kSlotCount * index),
-                              link.get(), loan)
+                              link.get(), &loan)
           .bind_process(process_);
   if (link) link->finish(/*is_stored=*/false);
   if (reply.is_lent) add_loan(index, std::move(loan));
