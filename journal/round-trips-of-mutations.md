@@ -55,9 +55,20 @@ without a call, which was the cost of the `fsync` rows, and write-only mounts ge
 
 The trial (commit 21cc5161) also omitted write-only mounts from the round after a close. That was wrong, and
 `test_lock_from_the_end_uses_the_current_size` failed: the kernel resolves a lock from `SEEK_END` with its own size.
-That part is removed. So the `O_RDWR` rows hold, but **the log and the serial `O_WRONLY` closes are quadratic as before**;
-the `O_WRONLY` `fsync` was not counted again. To get the trial's figures, the mount would have to correct such a lock
-from the caller's `struct flock`, and refuse it where /proc hides the call.
+That part is removed. 
+
+**The mount now corrects such a lock.** Its reply to the first call says that it needs no further sizes, and the primary keeps that in the
+mount's row until the node can read the file. From then on the mount reads the `struct flock` of each `fcntl` lock on a file that it only
+writes from /proc, and moves a range from `SEEK_END` to the true end. With a log open on every node, and one
+append and close after another, the calls between nodes (TCP segments over two, with replication; three runs) were 84 to 96 on 8 nodes and 787 to 830 on
+32. Now they are 67 to 76 and 338 to 357: 4.9 times instead of 9.1.
+
+| Option | Judgement |
+|---|---|
+| A flag of the writer's registration, as in the trial | A mount under Yama must keep its calls, and would lose the cheaper `fsync` with that flag |
+| Only for descriptors that the preload library has opened, since it revalidates before such a lock | A descriptor can reach a program without the library, whose lock would be wrong without an error |
+| For a hidden call, lock the union of both ranges | Its unlock would leave a part locked |
+| For a hidden call, `EINTR` as for writes | A wrong guess: the kernel turns it into `ERESTARTSYS`, and without a signal the program sees errno 512. It is `ENOLCK`, once |
 
 **Also quadratic:** closes that extend the file one after another, beside `O_RDWR` descriptors. Each must raise the
 kernel's size on every such node before it returns, because a page fault beyond that size raises `SIGBUS` without a

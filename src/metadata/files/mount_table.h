@@ -18,6 +18,7 @@ struct MountTable {
     std::optional<ByteRange> page_extent;
     uint32_t truncate_count = 0;
     uint64_t min_size = 0;
+    bool ignores_size = false;
   };
 
   struct PendingChanges {

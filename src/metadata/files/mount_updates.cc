@@ -72,12 +72,17 @@ struct Round {
   std::vector<MountTable::PendingChanges> pending;
   uint32_t truncate_count = 0;
   uint64_t min_size = 0;
-  uint64_t published_size = 0;  ///< The part of `min_size` that any later open finds too.
+  uint64_t published_size = 0;      ///< The part of `min_size` that any later open finds too.
+  std::vector<LeasedNode> readers;  ///< The nodes that may have a readable descriptor, sorted.
 };
 
 Round plan_round(MetadataShard& shard, FileId file, const Inode& inode) {
-  Round round{file, shard.get_mounts().pending_changes[file],
-              static_cast<uint32_t>(inode.generation), inode.size, inode.size};
+  Round round{file,
+              shard.get_mounts().pending_changes[file],
+              static_cast<uint32_t>(inode.generation),
+              inode.size,
+              inode.size,
+              select_nodes(shard, file, inode, MountAction::kResize)};
   for (const auto& [sender, changes] : round.pending) {
     if (changes.truncate_count != round.truncate_count) continue;
     round.min_size = std::max(round.min_size, changes.min_size);
@@ -105,7 +110,8 @@ Task<Status> call_changed_mount(MetadataShard& shard, const Round& round, Leased
   const std::pair key(round.file, node.node);
   MountTable::Row row = rows[key];
   if (row.truncate_count != round.truncate_count) row = {};
-  const bool has_size = row.page_extent && round.min_size <= row.min_size;
+  const bool ignores_size = row.ignores_size && !std::ranges::binary_search(round.readers, node);
+  const bool has_size = row.page_extent && (round.min_size <= row.min_size || ignores_size);
   UpdateMount request{.update = {round.file, MountAction::kApplyChanges}};
   request.update.changes = {
       list_changed_ranges(round, node.node, row.page_extent.value_or(ByteRange{0, kMaxFileSize})),
@@ -118,7 +124,8 @@ Task<Status> call_changed_mount(MetadataShard& shard, const Round& round, Leased
   while (is_dropping_pages(shard, node.node)) co_await sleep_for(kMappedPageDropDelay / 10);
   if (rows.contains(key) || is_bug_planted("overtaken_page_extent_used")) {
     rows[key] = {replies.front().page_extent, round.truncate_count,
-                 std::max(row.min_size, round.published_size)};
+                 std::max(row.min_size, has_size ? 0 : round.published_size),
+                 replies.front().ignores_size};
   }
   co_return {};
 }

@@ -6,7 +6,7 @@
 //
 // A sync calls a mount only if that may have a page in a changed range, or has not been told of the
 // new size. The size concerns a mount without pages too: a page fault beyond the kernel's size
-// raises SIGBUS without a request.
+// raises SIGBUS without a request. Only a node without a readable descriptor can do without it.
 
 #include "metadata/metadata_shard.h"
 #include "metadata/protocol/mount_update.h"

@@ -34,6 +34,8 @@ struct MountState {
   /// If set, the mount has applied the changes, and its kernel gets no page outside this range
   /// before the primary has served a `MountAction::kAnnouncePages`.
   std::optional<ByteRange> page_extent;
+  /// Until that announcement, it needs no call for a new size while its node only writes the file.
+  bool ignores_size = false;
 };
 
 }  // namespace mayfly

@@ -34,6 +34,48 @@ def test_lock_from_the_end_uses_the_current_size(paths):
             assert struct.unpack("hhqqi4x", fcntl.fcntl(observer, fcntl.F_GETLK, query))[2] == 4
 
 
+def append_records(path, count):
+    """After the first close, the other nodes that only write the file get no call."""
+    for _ in range(count):
+        write_file(path, b"data", "ab")
+
+
+def find_lock(descriptor, whence=os.SEEK_SET):
+    """Returns the start and the length of a conflicting lock, or None."""
+    query = struct.pack("hhqqi4x", fcntl.F_WRLCK, whence, 0, 0, 0)
+    lock = struct.unpack("hhqqi4x", fcntl.fcntl(descriptor, fcntl.F_GETLK, query))
+    return None if lock[0] == fcntl.F_UNLCK else lock[2:4]
+
+
+@pytest.mark.parametrize("start, length, expected", [
+    (0, 0, (12, 0)), (2, 3, (14, 3)), (-3, 2, (9, 2)), (1, -2, (11, 2))])
+def test_lock_from_the_end_follows_each_close(paths, start, length, expected):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as locker:
+        append_records(paths[1], 3)
+        fcntl.lockf(locker, fcntl.LOCK_EX, length, start, os.SEEK_END)
+        with open_descriptor(paths[1], os.O_WRONLY) as observer:
+            assert find_lock(observer) == expected
+
+
+def test_query_from_the_end_follows_each_close_and_other_locks_stay(paths):
+    with (open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as first,
+          open_descriptor(paths[2], os.O_WRONLY) as second):
+        append_records(paths[1], 3)
+        fcntl.lockf(first, fcntl.LOCK_EX, 8, 4)
+        assert find_lock(second, os.SEEK_END) is None
+        assert find_lock(second) == (4, 8)
+
+
+@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_RDWR])
+def test_new_reader_on_a_writing_node_follows_each_close(paths, access_mode):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT):
+        append_records(paths[1], 3)
+        with open_descriptor(paths[0], access_mode) as reader:
+            for count in (3, 4, 5):
+                assert send_contents(reader) == b"data" * count
+                append_records(paths[1], 1)
+
+
 @pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_WRITE], ids=["read", "write"])
 def test_mapping_sees_another_nodes_close_after_an_fsync(paths, access):
     paths[0].write_bytes(b"0")

@@ -332,7 +332,7 @@ void add_ioctl_callback(fuse_lowlevel_ops& callbacks) {
 
 void add_lock_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
-    post_request(request, &FileSystem::test_lock, FileHandle{info->fh},
+    post_request(request, &FileOperations::test_lock, FileHandle{info->fh},
                  decode_posix_lock(info->lock_owner, *lock));
   };
   callbacks.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock,

@@ -36,16 +36,20 @@ bool offers_direct_mappings(std::span<const std::byte> message) {
   return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0;
 }
 
-/// Returns whether /proc shows the daemon the system calls of its user's processes.
-bool can_inspect_callers() {
-  constexpr ino_t kInitialPidNamespace = 0xEFFFFFFC;  // PROC_PID_INIT_INO
+bool does_yama_allow_inspection() {
   constexpr int kNoAttachScope = 3;
-  struct stat status = {};
-  if (::stat("/proc/self/ns/pid", &status) != 0 || status.st_ino != kInitialPidNamespace)
-    return false;
   int ptrace_scope = 0;
   std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> ptrace_scope;
   return ptrace_scope == 0 || (::geteuid() == 0 && ptrace_scope < kNoAttachScope);
+}
+
+/// Returns whether /proc shows the daemon the system calls of its user's processes.
+bool can_inspect_callers() {
+  constexpr ino_t kInitialPidNamespace = 0xEFFFFFFC;  // PROC_PID_INIT_INO
+  struct stat status = {};
+  if (::stat("/proc/self/ns/pid", &status) != 0 || status.st_ino != kInitialPidNamespace)
+    return false;
+  return does_yama_allow_inspection();
 }
 
 /// `DirectReads` fails some reads of callers that it cannot inspect. MAYFLY_FUSE_DIRECT_READS, 0 or
@@ -92,7 +96,9 @@ class SessionServer final : public FuseServer {
                   }),
         names_(executor, file_system, resolver_, page_cache_, client_memory),
         write_calls_(file_system, page_cache_, private_files_, notifier_.get_sizes(), inspector_),
-        files_(file_system, resolver_, page_cache_, &inspector_, &write_calls_),
+        locks_from_end_(file_system, page_cache_, private_files_, inspector_,
+                        does_yama_allow_inspection()),
+        files_(file_system, resolver_, page_cache_, &inspector_, &write_calls_, &locks_from_end_),
         reopened_files_(executor, device, files_),
         id_directory_(executor, device, file_system, page_cache_, notifier_),
         direct_reads_(executor, file_system, files_, page_cache_, notifier_, inspector_),
@@ -148,6 +154,7 @@ class SessionServer final : public FuseServer {
     MountState state = co_await page_cache_.update_mount(update);
     state.has_readers |= has_read_nodes;
     if (read_mount_ && read_mount_->find_handle(update.file)) state.page_extent.reset();
+    state.ignores_size = state.page_extent && locks_from_end_.try_ignore_size(update.file);
     co_return state;
   }
 
@@ -198,6 +205,7 @@ class SessionServer final : public FuseServer {
   PathResolver resolver_;
   NamespaceOperations names_;
   WriteCalls write_calls_;
+  LocksFromEnd locks_from_end_;
   FileOperations files_;
   ReopenedFiles reopened_files_;
   IdDirectory id_directory_;

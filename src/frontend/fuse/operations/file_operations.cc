@@ -262,11 +262,25 @@ Task<Status> FileOperations::release_file(fuse_file_info info) {
 Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool should_wait,
                                       pid_t thread, std::stop_token interruption) {
   if (!should_wait) interruption = {};
+  CO_ASSIGN_OR_RETURN(lock.range, co_await correct_lock_range(get_file(info).id, lock, thread));
   while (true) {
     const Status status = co_await locks_.set_lock(get_file(info), lock, interruption);
     // Linux detects no deadlocks of OFD locks, since another thread of the owner may unlock.
     if (status.get_code() != EDEADLK || !is_waiting_for_ofd_lock(thread)) co_return status;
   }
+}
+
+Task<Result<std::optional<FileLock>>> FileOperations::test_lock(Caller caller, FileHandle handle,
+                                                                FileLock lock) {
+  const FileId file = files_.at(handle.value).id;
+  CO_ASSIGN_OR_RETURN(lock.range, co_await correct_lock_range(file, lock, caller.thread));
+  co_return co_await file_system_.test_lock(handle, lock);
+}
+
+Task<Result<LockRange>> FileOperations::correct_lock_range(FileId file, FileLock lock,
+                                                           pid_t thread) {
+  if (locks_from_end_ == nullptr || lock.owner.kind != LockKind::kPosix) co_return lock.range;
+  co_return co_await locks_from_end_->correct_range(file, lock.range, thread);
 }
 
 bool FileOperations::has_handle(FileId file, FileHandle handle) const {
@@ -316,6 +330,8 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
   const bool is_empty =
       (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));
   Status added = co_await page_cache_.add_file(file, opened.attributes, is_empty);
+  if (added && file.is_writable && caller.thread == 0 && locks_from_end_ != nullptr)
+    added = co_await locks_from_end_->add_hidden_opener(file.id);
   const bool may_have_remote_writer =
       file.is_writable ? opened.attributes.has_several_writers : opened.attributes.has_writer;
   if (added && may_have_remote_writer && does_munmap_queue_writebacks())

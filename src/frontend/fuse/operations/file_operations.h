@@ -13,6 +13,7 @@
 #include "frontend/fuse/mount/reply.h"
 #include "frontend/fuse/operations/file_locks.h"
 #include "frontend/fuse/operations/kernel_files.h"
+#include "frontend/fuse/operations/locks_from_end.h"
 #include "frontend/fuse/operations/path_resolver.h"
 #include "frontend/fuse/operations/write_calls.h"
 #include "frontend/fuse/page_cache/page_cache.h"
@@ -27,12 +28,14 @@ namespace mayfly {
 class FileOperations final : public KernelFiles {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache,
-                 CallerInspector* inspector = nullptr, WriteCalls* write_calls = nullptr)
+                 CallerInspector* inspector = nullptr, WriteCalls* write_calls = nullptr,
+                 LocksFromEnd* locks_from_end = nullptr)
       : file_system_(file_system),
         resolver_(resolver),
         page_cache_(page_cache),
         locks_(file_system, page_cache),
         write_calls_(write_calls),
+        locks_from_end_(locks_from_end),
         writers_(inspector) {}
 
   /// Makes all files bypass the page cache, apart from their mappings. Thread-safe.
@@ -98,6 +101,7 @@ class FileOperations final : public KernelFiles {
   /// With `should_wait`, waits for conflicting locks until `interruption` is stopped.
   Task<Status> set_lock(fuse_file_info info, FileLock lock, bool should_wait, pid_t thread,
                         std::stop_token interruption);
+  Task<Result<std::optional<FileLock>>> test_lock(Caller caller, FileHandle handle, FileLock lock);
 
   bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
@@ -114,6 +118,8 @@ class FileOperations final : public KernelFiles {
   /// Returns the file of the caller's `kCreateAheadCommand`, with its current attributes.
   Task<Result<OpenedFile>> take_created_file(Caller caller);
 
+  Task<Result<LockRange>> correct_lock_range(FileId file, FileLock lock, pid_t thread);
+
   /// As `sync_file`, but waits for no page lock.
   Task<Status> sync_handle(fuse_file_info info);
   Task<Status> collect_unmapped_stores(KernelFile file, int flags);
@@ -126,6 +132,7 @@ class FileOperations final : public KernelFiles {
   PageCache& page_cache_;
   FileLocks locks_;
   WriteCalls* const write_calls_;  ///< WRITE requests need it.
+  LocksFromEnd* const locks_from_end_;
   WriterProcesses writers_;
   absl::btree_map<std::pair<uint64_t, pid_t>, AppendMode> append_modes_;  ///< By handle and thread.
   std::function<bool(FileId)> is_open_on_read_mount_ = [](FileId) { return false; };
