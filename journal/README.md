@@ -799,6 +799,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Checkpoints infer nothing](checkpoint-contract.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
 - [Stage-ins that enclose a checkpoint](checkpoint-inputs.md)
+- [The leader's work for each file of a checkpoint](checkpoint-leader-load.md)
 - [Checkpoints: which state, and how to commit it](checkpoints.md)
 - [Memory that clients hold](client-memory.md)
 - [The space of deleted small files](compaction.md)

@@ -69,6 +69,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
       [this](CallContext& call, ReleaseReaderGrants request) -> Task<Result<std::vector<FileId>>> {
         co_return release_reader_grants(call.sender, request);
       });
+  handle_snapshot_calls(server);
   const View& view = context.get_view();
   for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
     first_domain_ids_.push_back(
@@ -78,10 +79,38 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   context.membership.add_observer(std::bind_front(&MetadataService::apply_view_change, this));
 }
 
+void MetadataService::handle_snapshot_calls(ShardServer& server) {
+  Endpoint& endpoint = context_.endpoint;
+  endpoint.handle_calls<PinInodes>([this](CallContext&, PinInodes request) -> Task<Status> {
+    pins_.add_pins(request);
+    co_return {};
+  });
+  endpoint.handle_calls<UnpinInodes>([this](CallContext&, UnpinInodes request) -> Task<Status> {
+    pins_.remove_pins(request);
+    co_return {};
+  });
+  endpoint.handle_calls<GetSettledInodes>(
+      [this, &server](CallContext&,
+                      GetSettledInodes request) -> Task<Result<std::vector<Attributes>>> {
+        ++context_.counters.requests_served;
+        std::vector<Attributes> settled;
+        if (!context_.membership.has_lease()) co_return settled;
+        for (const FileId file : request.files) {
+          const ShardId shard = get_inode_shard(file);
+          if (!shards_.contains(shard) || !server.find_idle_shard(request.epoch, shard)) continue;
+          const Result<Inode> inode = shards_.at(shard)->load_inode(file);
+          if (inode && inode->type != FileType::kDirectory &&
+              is_inode_settled(*shards_.at(shard), *inode))
+            settled.push_back(make_inode_state(file, *inode).attributes);
+        }
+        co_return settled;
+      });
+}
+
 std::shared_ptr<MetadataShard> MetadataService::create_shard(
     std::shared_ptr<PrimaryShard> primary) {
   return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_,
-                                         importer_, evictions_, survivors_);
+                                         importer_, evictions_, survivors_, pins_);
 }
 
 std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& attempt) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/files/inode_pins.h"
 #include "metadata/metadata_shard.h"
 
 namespace mayfly {
@@ -16,6 +17,7 @@ class MetadataService {
   template <ShardRequest... Requests>
   void handle_requests(ShardServer& server);
 
+  void handle_snapshot_calls(ShardServer& server);
   std::shared_ptr<MetadataShard> create_shard(std::shared_ptr<PrimaryShard> primary);
   std::shared_ptr<MetadataShard> get_shard(const ShardOperation& attempt);
   void begin_term(const std::shared_ptr<PrimaryShard>& primary);
@@ -26,6 +28,7 @@ class MetadataService {
   ShardClient& client_;
   EvictionLog evictions_{context_};
   PossibleSurvivors survivors_{context_};
+  InodePins pins_{context_};
   size_t holder_total_ = 0;
   Importer importer_{context_};
   std::vector<uint32_t> first_domain_ids_;  ///< Of each shard's primary in epoch 1.

@@ -15,6 +15,7 @@
 #include "metadata/protocol/growth_messages.h"
 #include "metadata/protocol/internal_messages.h"
 #include "metadata/protocol/messages.h"
+#include "metadata/protocol/snapshot_messages.h"
 #include "metadata/writers/possible_survivors.h"
 #include "metadata/writers/truncating_open.h"
 #include "replication/messages.h"
@@ -38,7 +39,8 @@ using MessageTypes = boost::mp11::mp_list<
     CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted, SetParent,
     ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink,
     PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, ReleaseReaderGrants, SetAppendTail,
-    RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount>;
+    RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount, GetSettledInodes, PinInodes,
+    UnpinInodes>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -6,6 +6,7 @@
 #include "metadata/files/appends.h"
 #include "metadata/files/chunks.h"
 #include "metadata/files/damaged_files.h"
+#include "metadata/files/inode_pins.h"
 #include "metadata/files/users.h"
 #include "metadata/locks/locks.h"
 #include "metadata/namespace/intents.h"
@@ -52,6 +53,7 @@ Task<Result<Users>> recall_users(MetadataShard& shard, FileId file, Users users)
 bool is_in_use(const MetadataShard& shard, FileId file, const Inode& inode) {
   if (is_bug_planted("open_file_freed")) return false;
   return !inode.writers.empty() || shard.get_holders().has_holders(file) ||
+         shard.get_pins().is_pinned(file) ||
          (inode.is_importing && shard.get_imports().has_running_steps(file));
 }
 

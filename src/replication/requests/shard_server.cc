@@ -126,6 +126,14 @@ ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, Space
       });
 }
 
+std::shared_ptr<PrimaryShard> ShardServer::find_idle_shard(Epoch epoch, ShardId id) const {
+  std::shared_ptr<PrimaryShard> shard = replicas_.find_primary(id);
+  const bool is_idle =
+      epoch == context_.get_epoch() && shard && shard->is_open() && !shard->is_deposed() &&
+      (!shard->has_pending_mutations() || is_bug_planted("uncommitted_records_listed"));
+  return is_idle ? shard : nullptr;
+}
+
 std::vector<ShardId> ShardServer::read_idle_shards(
     Epoch epoch, std::span<const ShardId> shards,
     absl::FunctionRef<bool(PrimaryShard&)> read_records) {
@@ -136,11 +144,8 @@ std::vector<ShardId> ShardServer::read_idle_shards(
   replicas_.record_application_request();
   std::vector<ShardId> omitted_shards;
   for (const ShardId id : shards) {
-    const std::shared_ptr<PrimaryShard> shard = replicas_.find_primary(id);
-    const bool is_idle =
-        shard && shard->is_open() && !shard->is_deposed() &&
-        (!shard->has_pending_mutations() || is_bug_planted("uncommitted_records_listed"));
-    if (!is_idle || !read_records(*shard)) omitted_shards.push_back(id);
+    const std::shared_ptr<PrimaryShard> shard = find_idle_shard(epoch, id);
+    if (!shard || !read_records(*shard)) omitted_shards.push_back(id);
   }
   context_.counters.requests_served += shards.size() - omitted_shards.size();
   return omitted_shards;

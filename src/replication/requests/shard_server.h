@@ -108,6 +108,10 @@ class ShardServer {
                      });
   }
 
+  /// Returns the shard `id` if a sender with `epoch` may see its records at once, provided that
+  /// this node has a lease. Otherwise returns null.
+  std::shared_ptr<PrimaryShard> find_idle_shard(Epoch epoch, ShardId id) const;
+
   /// Calls `read_records` for each of `shards` whose records a sender with `epoch` may see at once.
   /// Returns the other shards, and those for which it returns false.
   std::vector<ShardId> read_idle_shards(Epoch epoch, std::span<const ShardId> shards,

@@ -41,6 +41,11 @@ std::vector<uint64_t> list_first_passes(const std::list<ResultDrain>& drains,
   return first_passes;
 }
 
+Task<Status> renew_pins(std::shared_ptr<Cut> cut) {
+  co_await cut->files.renew_pins();
+  co_return {};
+}
+
 Task<Status> release_files(std::shared_ptr<Cut> cut) {
   co_await cut->files.release_all();
   co_return {};
@@ -77,6 +82,9 @@ Task<Status> CheckpointCutter::run_rounds() {
   worker_context_.watches.set_listener(checkpoint_.store_path, this);
   co_await adopt_replica();
   while (context_.is_active() && !is_stopped_) {
+    for (const auto& cut : cuts_) {
+      if (cut->files.has_outdated_pins()) tasks_.spawn(renew_pins(cut));
+    }
     const TimePoint start_time = executor_.get_time();
     if (start_time < get_next_round_time()) {
       co_await changed_.wait(
@@ -262,8 +270,9 @@ Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
     const Result<FileSystemUsage> usage = co_await context_.environment.file_system.get_usage();
     has_space = usage && usage->available_bytes >= 2 * byte_count;
   }
-  // The commit opens the remaining files, and reports why it cannot.
-  cut->is_intact = has_space && co_await cut->files.open_files(files);
+  // The commit holds the remaining files, and reports why it cannot.
+  cut->is_intact =
+      has_space && co_await cut->files.hold_files(files, /*is_locked=*/cut->has_protection);
   is_confirming_ = false;
   cuts_.push_back(latest_cut_ = std::move(cut));
 }
@@ -307,26 +316,47 @@ void CheckpointCutter::release_cut(std::shared_ptr<Cut> cut) {
   if (std::erase(cuts_, cut) != 0) tasks_.spawn(release_files(std::move(cut)));
 }
 
-bool CheckpointCutter::preserve_file(FileId file) {
-  if (is_confirming_) return false;
-  bool is_preserved = true;
+std::vector<FileId> CheckpointCutter::preserve_files(NodeId sender, const PreserveFiles& request) {
+  if (is_confirming_) return {};
   for (const auto& cut : std::vector(cuts_)) {
-    if (cut->overwritten_files.contains(file)) continue;
-    if (cut->cloning_files.insert(file).second) tasks_.spawn(clone_file(cut, file));
-    is_preserved = is_preserved && cut->overwritten_files.contains(file);
+    PreserveFiles uncloned{request.store_path, request.watch_version};
+    for (const FileId file : request.files) {
+      if (cut->overwritten_files.contains(file) || cut->cloning_files.contains(file)) continue;
+      const bool is_held = !cut->files.find_entries(file).empty();
+      (is_held ? cut->cloning_files : cut->overwritten_files).insert(file);
+      if (is_held) uncloned.files.push_back(file);
+    }
+    if (!uncloned.files.empty()) tasks_.spawn(clone_files(cut, sender, std::move(uncloned)));
   }
-  if (is_preserved) latest_cut_->overwritten_files.insert(file);
-  return is_preserved;
+  return select_preserved_files(request.files);
 }
 
-Task<Status> CheckpointCutter::clone_file(std::shared_ptr<Cut> cut, FileId file) {
+/// Returns those of `files` that no cut reads any more, and notes that they may be overwritten.
+std::vector<FileId> CheckpointCutter::select_preserved_files(std::vector<FileId> files) {
+  if (is_confirming_) return {};
+  std::erase_if(files, [this](FileId file) {
+    return std::ranges::any_of(
+        cuts_, [&](const auto& cut) { return !cut->overwritten_files.contains(file); });
+  });
+  latest_cut_->overwritten_files.insert(files.begin(), files.end());
+  return files;
+}
+
+/// The node that waits for the clones makes them.
+Task<Status> CheckpointCutter::clone_files(std::shared_ptr<Cut> cut, NodeId sender,
+                                           PreserveFiles request) {
+  Snapshot entries;
+  for (const FileId file : request.files) entries.merge(cut->files.find_entries(file));
   // Without a clone, the commit finds the file changed.
-  const Snapshot entries = cut->files.find_entries(file);
-  if (!entries.empty()) std::ignore = co_await cut->files.clone_files(entries);
-  for (const auto& [path, entry] : entries)
-    cut->is_intact &= cut->files.find_clone(path, entry).has_value();
-  cut->overwritten_files.insert(file);
-  cut->cloning_files.erase(file);
+  std::ignore = co_await cut->files.clone_files(entries, sender);
+  for (const auto& [path, entry] : entries) cut->is_intact &= !cut->files.needs_clone(path, entry);
+  for (const FileId file : request.files) {
+    cut->overwritten_files.insert(file);
+    cut->cloning_files.erase(file);
+  }
+  context_.environment.endpoint.send(
+      sender, AnnouncePreservedFiles{request.store_path, request.watch_version,
+                                     select_preserved_files(request.files)});
   co_return {};
 }
 

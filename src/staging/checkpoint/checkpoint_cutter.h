@@ -107,7 +107,7 @@ class CheckpointCutter final : public CutListener {
   Task<Status> save_results(std::shared_ptr<MarkedResults> marked, Manifest& next);
 
   void request_round(const RequestRound& request) override;
-  bool preserve_file(FileId file) override;
+  std::vector<FileId> preserve_files(NodeId sender, const PreserveFiles& request) override;
   bool preserve_results(const PreserveResults& request) override;
 
  private:
@@ -123,7 +123,8 @@ class CheckpointCutter final : public CutListener {
   Task<Status> revoke_cut(uint64_t serial);
   Task<> add_cut(std::shared_ptr<Cut> cut);
   void release_superseded_cuts();
-  Task<Status> clone_file(std::shared_ptr<Cut> cut, FileId file);
+  std::vector<FileId> select_preserved_files(std::vector<FileId> files);
+  Task<Status> clone_files(std::shared_ptr<Cut> cut, NodeId sender, PreserveFiles request);
 
   DrainContext& context_;
   const Transfer& checkpoint_;

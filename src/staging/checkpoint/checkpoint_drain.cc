@@ -96,8 +96,7 @@ Task<Status> CheckpointDrain::watch_directory() {
 
 Task<Status> CheckpointDrain::cut_if_due() {
   const Executor& executor = context_.environment.executor;
-  Result<CheckpointScan> scan =
-      co_await scan_checkpoint(context_.environment.file_system, checkpoint_);
+  Result<CheckpointScan> scan = co_await scan_checkpoint(context_.environment, checkpoint_);
   if (scan) {
     CO_RETURN_IF_ERROR(charge_.set_bytes(scan->estimate_memory_bytes()));
     schedule_.add_scan(std::move(scan->entries), cutter_->get_latest_entries(),
@@ -119,8 +118,7 @@ Task<Status> CheckpointDrain::cut_if_due() {
 Task<> CheckpointDrain::warn_about_undeclared_changes() {
   const uint64_t serial = cutter_->get_latest_serial();
   if (std::exchange(checked_serial_, serial) != serial) co_return;
-  const Result<CheckpointScan> scan =
-      co_await scan_checkpoint(context_.environment.file_system, checkpoint_);
+  const Result<CheckpointScan> scan = co_await scan_checkpoint(context_.environment, checkpoint_);
   if (!scan || cutter_->get_latest_serial() != serial) co_return;
   const Snapshot& latest = cutter_->get_latest_entries();
   for (const std::string& path : list_changed_files(scan->entries, latest)) {
@@ -247,7 +245,7 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
   }
   if (context_.get_phase() == DrainPhase::kRestored) {
     CO_ASSIGN_OR_RETURN(const CheckpointScan scan,
-                        co_await scan_checkpoint(context_.environment.file_system, checkpoint_));
+                        co_await scan_checkpoint(context_.environment, checkpoint_));
     CO_ASSIGN_OR_RETURN(next.entries, co_await select_archived_entries(attempt, scan.entries));
     if (scan.directory_mode) next.directory_mode = scan.directory_mode;
     for (const auto& [path, entry] : next.entries) {

@@ -1,14 +1,18 @@
 #include "staging/checkpoint/checkpoint_scan.h"
 
 #include "base/task_group.h"
+#include "metadata/protocol/snapshot_messages.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/transfer/store_directory.h"
+#include "staging/transfer/worker_context.h"
 
 namespace mayfly::staging {
 namespace {
 
-constexpr size_t kDirectoryConcurrency = 8;
-constexpr size_t kFileConcurrency = 16;
+constexpr size_t kDirectoryConcurrency = 32;
+constexpr size_t kCallConcurrency = 128;
+/// A node that does not answer gets requests for single files, which hide its failover.
+constexpr Duration kBatchTimeout = 1s;
 constexpr size_t kMaxLookupCount = 4;
 
 ContentVersion get_content_version(const Attributes& attributes) {
@@ -33,8 +37,8 @@ Task<Result<Attributes>> get_exact_attributes(FileSystem& file_system, FileId fi
 
 class Scanner {
  public:
-  Scanner(FileSystem& file_system, const Transfer& checkpoint)
-      : file_system_(file_system), checkpoint_(checkpoint) {}
+  Scanner(const StagingEnvironment& environment, const Transfer& checkpoint)
+      : environment_(environment), checkpoint_(checkpoint) {}
 
   Task<Result<CheckpointScan>> scan_tree() {
     const Result<Attributes> root = co_await look_up_root();
@@ -46,12 +50,19 @@ class Scanner {
       const auto level = std::exchange(next_level_, {});
       CO_RETURN_IF_ERROR(co_await run_concurrently(
           level.size(), kDirectoryConcurrency,
-          [&](size_t index) { return scan_directory(level[index].first, level[index].second); }));
+          [&](size_t index) { return list_directory(level[index].first, level[index].second); }));
+      CO_RETURN_IF_ERROR(co_await examine_entries(std::exchange(listed_entries_, {})));
     }
     co_return std::move(scan_);
   }
 
  private:
+  struct FoundEntry {
+    std::string path;
+    FileId directory;
+    DirectoryEntry listed;
+  };
+
   template <typename T>
   Status classify_error(const Result<T>& result, std::string_view path) const {
     if (result) return {};
@@ -71,16 +82,43 @@ class Scanner {
     co_return root;
   }
 
-  Task<Status> scan_directory(const std::string& path, FileId directory) {
+  Task<Status> list_directory(const std::string& path, FileId directory) {
     DirectoryCursor cursor{.directory = directory};
     while (true) {
-      const auto page = co_await file_system_.read_directory(cursor);
+      auto page = co_await file_system_.read_directory(cursor);
       CO_RETURN_IF_ERROR(classify_error(page, path));
       if (page->empty()) co_return {};
-      CO_RETURN_IF_ERROR(co_await run_concurrently(
-          page->size(), kFileConcurrency,
-          [&](size_t index) { return add_entry(path, directory, (*page)[index]); }));
+      for (DirectoryEntry& listed : *page)
+        CO_RETURN_IF_ERROR(
+            select_entry({join_path(path, listed.name), directory, std::move(listed)}));
     }
+  }
+
+  Status select_entry(FoundEntry entry) {
+    const std::string& path = entry.path;
+    const EntryType type = get_entry_type(entry.listed.type);
+    // A copy of another checkpoint directory brings its control directory.
+    if (type == EntryType::kOther || is_hidden_name(entry.listed.name) ||
+        checkpoint_.filter.is_excluded(path, type == EntryType::kDirectory)) {
+      return {};
+    }
+    if (path.size() >= PATH_MAX) return classify_error(Status(Error{ENAMETOOLONG}), path);
+    if (std::ranges::count(checkpoint_.reserved_paths, path) != 0) {
+      return classify_error(Status(Error{EEXIST, std::string(kNameConflictMessage)}), path);
+    }
+    listed_entries_.push_back(std::move(entry));
+    return {};
+  }
+
+  Task<Status> examine_entries(std::vector<FoundEntry> entries) {
+    std::vector<FileId> files;
+    for (const FoundEntry& entry : entries) {
+      if (entry.listed.type != FileType::kDirectory) files.push_back(entry.listed.id);
+    }
+    const AttributeMap settled = co_await get_settled_attributes(environment_, std::move(files));
+    co_return co_await run_concurrently(entries.size(), kCallConcurrency, [&](size_t index) {
+      return add_entry(entries[index], settled);
+    });
   }
 
   /// Returns the attributes of what has the name now, if the listed file has been replaced.
@@ -98,20 +136,13 @@ class Scanner {
     co_return Error{ESTALE};
   }
 
-  Task<Status> add_entry(const std::string& parent_path, FileId directory,
-                         const DirectoryEntry& listed) {
-    std::string path = join_path(parent_path, listed.name);
+  Task<Status> add_entry(const FoundEntry& entry, const AttributeMap& settled) {
+    const auto& [path, directory, listed] = entry;
     const EntryType type = get_entry_type(listed.type);
-    // A copy of another checkpoint directory brings its control directory.
-    if (type == EntryType::kOther || is_hidden_name(listed.name) ||
-        checkpoint_.filter.is_excluded(path, type == EntryType::kDirectory)) {
-      co_return {};
-    }
-    if (path.size() >= PATH_MAX) co_return classify_error(Status(Error{ENAMETOOLONG}), path);
-    if (std::ranges::count(checkpoint_.reserved_paths, path) != 0) {
-      co_return classify_error(Status(Error{EEXIST, std::string(kNameConflictMessage)}), path);
-    }
-    Result<Attributes> attributes = co_await examine_entry(directory, listed);
+    const auto found = settled.find(listed.id);
+    Result<Attributes> attributes =
+        found != settled.end() ? found->second : Attributes{.is_linked = false};
+    if (!attributes->is_linked) attributes = co_await examine_entry(directory, listed);
     if (attributes.get_code() == ENOENT) co_return {};
     CO_RETURN_IF_ERROR(classify_error(attributes, path));
     if (attributes->is_damaged) {
@@ -133,16 +164,41 @@ class Scanner {
     co_return {};
   }
 
-  FileSystem& file_system_;
+  const StagingEnvironment& environment_;
+  FileSystem& file_system_ = environment_.file_system;
   const Transfer& checkpoint_;
   CheckpointScan scan_;
   std::vector<std::pair<std::string, FileId>> next_level_;
+  std::vector<FoundEntry> listed_entries_;  ///< Of the current level.
 };
 
 }  // namespace
 
-Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint) {
-  Scanner scanner(file_system, checkpoint);
+Task<AttributeMap> get_settled_attributes(const StagingEnvironment& environment,
+                                          std::vector<FileId> files) {
+  AttributeMap settled;
+  if (environment.membership.is_sole_survivor()) co_return settled;
+  const View& view = environment.membership.get_view();
+  auto groups =
+      group_by_primary(view, std::move(files), GetSettledInodes::kMaxFileCount, get_inode_shard);
+  const auto call_primary = [&](size_t index) -> Task<Status> {
+    const ShardAssignment assignment = view.get_assignment(groups[index].shard);
+    if (!assignment.is_served()) co_return {};
+    const GetSettledInodes request{view.get_epoch(), std::move(groups[index].items)};
+    const auto reply = co_await environment.endpoint.call(
+        assignment.primary.node, request,
+        {.deadline = environment.executor.get_time() + kBatchTimeout});
+    if (!reply) co_return {};
+    for (const Attributes& attributes : *reply) settled[attributes.id] = attributes;
+    co_return {};
+  };
+  std::ignore = co_await run_concurrently(groups.size(), kCallConcurrency, call_primary);
+  co_return settled;
+}
+
+Task<Result<CheckpointScan>> scan_checkpoint(const StagingEnvironment& environment,
+                                             const Transfer& checkpoint) {
+  Scanner scanner(environment, checkpoint);
   co_return co_await scanner.scan_tree();
 }
 

@@ -2,9 +2,10 @@
 
 #include <set>
 
-#include "fs/api/file_system.h"
+#include <absl/container/flat_hash_map.h>
+
 #include "staging/checkpoint/checkpoint_manifest.h"
-#include "staging/transfer/transfer.h"
+#include "staging/transfer/environment.h"
 
 namespace mayfly::staging {
 
@@ -25,7 +26,14 @@ struct CheckpointScan {
 /// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined
 /// fails the scan, so that it is never taken for a deleted one. The scan does not know of handles
 /// that have not written yet; see `ConfirmLock`.
-Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint);
+Task<Result<CheckpointScan>> scan_checkpoint(const StagingEnvironment& environment,
+                                             const Transfer& checkpoint);
+
+using AttributeMap = absl::flat_hash_map<FileId, Attributes>;
+
+/// Returns the attributes of those of `files` that their primaries report for `GetSettledInodes`.
+Task<AttributeMap> get_settled_attributes(const StagingEnvironment& environment,
+                                          std::vector<FileId> files);
 
 /// Fails with kFileNotClosed unless the file still has the contents `expected`. It need not have
 /// its name any more.

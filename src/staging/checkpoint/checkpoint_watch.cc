@@ -1,5 +1,6 @@
 #include "staging/checkpoint/checkpoint_watch.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
@@ -12,9 +13,12 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kMinRetryDelay = 500us;
 constexpr Duration kMaxRetryDelay = 50ms;
+/// The leader announces the end of a clone to the node that has caused it, which need not poll.
+constexpr Duration kMinClonePollDelay = 10ms;
 /// A mutation in flight may depend on a delayed one, through a lock of the kernel.
 constexpr Duration kDrainTimeout = 2s;
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kRelayTimeout = kDrainTimeout + kCallTimeout;
 /// A marker's writer may need another change of the directory before it completes the marker.
 constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
@@ -115,7 +119,13 @@ Task<Result<std::vector<FileId>>> CheckpointWatch::confirm_lock(ConfirmLock requ
 Task<Status> CheckpointWatch::watch_inodes(WatchInodes request) {
   if (request.round.serial != round_.serial || !check_lock()) co_return Error{kConflict};
   scanned_serial_ = round_.serial;
+  watch_version_ = environment_.executor.get_random();
   for (const WatchedInode& inode : request.inodes) inodes_[inode.id] = {inode, round_.serial};
+  const std::vector<NodeId> nodes = std::exchange(request.relayed_nodes, {});
+  const CallOptions options{.deadline = environment_.executor.get_time() + kRelayTimeout};
+  CO_RETURN_IF_ERROR(co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) {
+    return environment_.endpoint.call(nodes[index], request, options);
+  }));
   co_return co_await drain_mutations(request.round.serial);
 }
 
@@ -287,25 +297,67 @@ Task<Status> CheckpointWatch::wait_for_admission(const WatchedMutation& mutation
     co_await lock_changed_.wait(executor.get_time() + kPollInterval);
     co_return {};
   }
-  const uint64_t serial = round_.serial;
-  TimePoint deadline = executor.get_time() + environment_.io_timeout;
-  for (Duration delay = kMinRetryDelay; is_leader_alive();
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
-    CO_RETURN_IF_ERROR(check_leader_timeout(deadline));
-    const PreserveFile request{round_.store_path, file};
-    const Result<bool> is_preserved = co_await environment_.endpoint.call(
-        leader_, request, {.deadline = executor.get_time() + kCallTimeout});
-    // The answer does not cover the cut of a later round.
-    if (serial != round_.serial) break;
-    if (is_preserved && *is_preserved) {
-      if (const auto found = inodes_.find(file); found != inodes_.end())
-        found->second.state.protected_size = 0;
-      break;
-    }
-    if (is_preserved) deadline = executor.get_time() + environment_.io_timeout;
-    co_await sleep_for(delay);
+  if (++overwrite_counts_[file] == 1) unrequested_files_.insert(file);
+  const absl::Cleanup remove_waiter = [&] {
+    if (--overwrite_counts_[file] != 0) return;
+    overwrite_counts_.erase(file);
+    unrequested_files_.erase(file);
+    if (overwrite_counts_.empty()) overwrites_changed_.notify_all();
+  };
+  overwrites_changed_.notify_all();
+  if (!std::exchange(is_polling_leader_, true)) environment_.executor.spawn(poll_preserved_files());
+  const TimePoint start_time = executor.get_time();
+  while (is_overwrite_protected(file) && is_leader_alive() && !is_locked_out(mutation)) {
+    CO_RETURN_IF_ERROR(
+        check_leader_timeout(std::max(start_time, leader_reply_time_) + environment_.io_timeout));
+    co_await files_preserved_.wait(executor.get_time() + kPollInterval);
   }
   co_return {};
+}
+
+bool CheckpointWatch::is_overwrite_protected(FileId file) const {
+  const WatchedInode* inode = find_inode(file);
+  return inode != nullptr && inode->protected_size != 0;
+}
+
+/// The node has one request in flight, so a busy leader gets larger batches.
+Task<> CheckpointWatch::poll_preserved_files() {
+  const Executor& executor = environment_.executor;
+  Duration delay = kMinClonePollDelay;
+  for (TimePoint poll_time = executor.get_time() + delay; !overwrite_counts_.empty();) {
+    // The leader has no cut for the sizes of a running round yet.
+    if (scanned_serial_ == round_.serial && check_lock()) {
+      co_await lock_changed_.wait(executor.get_time() + kPollInterval);
+      continue;
+    }
+    if (executor.get_time() >= poll_time) {
+      for (const auto& [file, count] : overwrite_counts_) unrequested_files_.insert(file);
+      delay = std::min(2 * delay, kMaxRetryDelay);
+      poll_time = executor.get_time() + delay;
+    } else if (unrequested_files_.empty()) {
+      co_await overwrites_changed_.wait(poll_time);
+      continue;
+    }
+    const PreserveFiles request{
+        round_.store_path, watch_version_, {unrequested_files_.begin(), unrequested_files_.end()}};
+    unrequested_files_.clear();
+    const Result<std::vector<FileId>> files = co_await environment_.endpoint.call(
+        leader_, request, {.deadline = executor.get_time() + kCallTimeout});
+    if (files) record_preserved_files(request.watch_version, *files);
+  }
+  is_polling_leader_ = false;
+}
+
+void CheckpointWatch::record_preserved_files(uint64_t watch_version,
+                                             const std::vector<FileId>& files) {
+  leader_reply_time_ = environment_.executor.get_time();
+  // The answer does not cover the cut of a later round.
+  if (watch_version != watch_version_ || files.empty()) return;
+  for (const FileId file : files) {
+    if (const auto found = inodes_.find(file); found != inodes_.end())
+      found->second.state.protected_size = 0;
+  }
+  files_preserved_.notify_all();
 }
 
 Status CheckpointWatch::check_leader_timeout(TimePoint deadline) const {
@@ -477,11 +529,15 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
     if (CutListener* listener = listeners_[request.last_round.store_path])
       listener->request_round(request);
   });
-  endpoint.handle_calls<PreserveFile>(
-      [this](CallContext&, PreserveFile request) -> Task<Result<bool>> {
+  endpoint.handle_calls<PreserveFiles>(
+      [this](CallContext& context, PreserveFiles request) -> Task<Result<std::vector<FileId>>> {
         CutListener* listener = listeners_[request.store_path];
-        const bool is_preserved = listener == nullptr || listener->preserve_file(request.file);
-        co_return is_preserved;
+        if (listener == nullptr) co_return request.files;
+        co_return listener->preserve_files(context.sender, request);
+      });
+  endpoint.handle_messages<AnnouncePreservedFiles>(
+      [this](NodeId, const AnnouncePreservedFiles& message) {
+        get_watch(message.store_path).record_preserved_files(message.watch_version, message.files);
       });
   endpoint.handle_calls<PreserveResults>(
       [this](CallContext&, PreserveResults request) -> Task<Result<bool>> {

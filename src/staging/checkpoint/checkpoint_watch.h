@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "staging/checkpoint/cut_messages.h"
@@ -55,6 +57,7 @@ class CheckpointWatch {
   void add_replica_part(ReplicateCut request);
   void record_saved_results(ReplicateSavedResults request);
   void revoke_replicas(uint64_t serial);
+  void record_preserved_files(uint64_t watch_version, const std::vector<FileId>& files);
 
   uint64_t get_last_serial() const { return round_.serial; }
   bool has_declarations() const { return has_declarations_; }
@@ -130,6 +133,8 @@ class CheckpointWatch {
   /// Once this returns false, it does until the next round.
   bool check_lock();
   Task<Status> drain_mutations(uint64_t serial);
+  bool is_overwrite_protected(FileId file) const;
+  Task<> poll_preserved_files();
   void request_round();
   Task<Status> wait_for_round(PendingTrigger& pending);
   Task<uint64_t> query_creation_serial(std::vector<uint64_t> entry_keys);
@@ -155,6 +160,13 @@ class CheckpointWatch {
   bool is_round_incomplete_ = false;
   bool has_overtaken_round_ = false;  ///< A change has followed the loss of that round's lock.
   Condition lock_changed_;
+  std::map<FileId, size_t> overwrite_counts_;  ///< Of the calls that wait for `PreserveFiles`.
+  std::set<FileId> unrequested_files_;         ///< Those of them that no request has named yet.
+  uint64_t watch_version_ = 0;                 ///< See `PreserveFiles`.
+  bool is_polling_leader_ = false;
+  TimePoint leader_reply_time_;
+  Condition overwrites_changed_;
+  Condition files_preserved_;
   ResultTracker results_;
   bool may_have_unsaved_results_ = false;
   uint64_t scanned_serial_ = 0;  ///< Of the latest round that has sent its inodes.
@@ -169,7 +181,7 @@ class CutListener {
   virtual ~CutListener() = default;
 
   virtual void request_round(const RequestRound& request) = 0;
-  virtual bool preserve_file(FileId file) = 0;
+  virtual std::vector<FileId> preserve_files(NodeId sender, const PreserveFiles& request) = 0;
   virtual bool preserve_results(const PreserveResults& request) = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/task_group.h"
+#include "metadata/protocol/import_messages.h"
 #include "staging/archive/archive_directories.h"
 #include "staging/archive/case_collisions.h"
 #include "staging/checkpoint/checkpoint_names.h"
@@ -191,22 +192,28 @@ std::string CheckpointWriter::make_hidden_path(const std::string& path) const {
                                     context_.environment.executor.get_random()));
 }
 
-Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::string& path,
-                                         const SnapshotEntry& entry) {
-  const std::string archive_path = make_hidden_path(path);
-  const Result<VerifiedCopy> copy =
-      co_await held_files.copy_file(attempt_, path, entry, archive_path);
-  if (copy) {
-    co_await held_files.release_file(path, entry);
-    hidden_entries_[path] = {
-        entry,
-        archive_path,
-        {copy->attributes.size, copy->attributes.preserved.mtime_ns, copy->checksum}};
-    co_return {};
+/// Leaves the failed ones in `copies`, and returns kFileNotClosed only if all of those have that.
+Task<Status> CheckpointWriter::copy_batch(HeldFiles& held_files,
+                                          std::vector<HeldFiles::Copy>& copies) {
+  for (HeldFiles::Copy& copy : copies) copy.archive_path = make_hidden_path(copy.path);
+  co_await held_files.copy_files(attempt_, copies);
+  Status status;
+  for (const auto& [path, entry, archive_path, copy] : copies) {
+    if (copy) {
+      hidden_entries_[path] = {
+          entry,
+          archive_path,
+          {copy->attributes.size, copy->attributes.preserved.mtime_ns, copy->checksum}};
+    } else if (status || status.get_code() == kFileNotClosed) {
+      status = make_error(copy.get_code(), "{:?}: {}", path, copy.get_error().to_string());
+    }
   }
-  std::ignore = co_await attempt_.call_archive(
-      [&](Archive& archive) { return archive.unlink_file(archive_path); });
-  co_return make_error(copy.get_code(), "{:?}: {}", path, copy.get_error().to_string());
+  std::erase_if(copies, [](const HeldFiles::Copy& copy) { return copy.result.is_ok(); });
+  for (const HeldFiles::Copy& copy : copies) {
+    std::ignore = co_await attempt_.call_archive(
+        [&](Archive& archive) { return archive.unlink_file(copy.archive_path); });
+  }
+  co_return status;
 }
 
 Task<Status> CheckpointWriter::check_case_collisions(const Snapshot& snapshot) {
@@ -242,21 +249,20 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
                                                        HeldFiles& held_files,
                                                        std::function<bool()> is_superseded) {
   const Snapshot files = select_uncopied_files(snapshot);
-  CO_RETURN_IF_ERROR(co_await held_files.open_files(files));
+  CO_RETURN_IF_ERROR(co_await held_files.hold_files(files));
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
   CO_RETURN_IF_ERROR(co_await check_case_collisions(snapshot));  // It needs the freed space.
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
   CO_RETURN_IF_ERROR(co_await make_parents_writable(files));
-  auto next = files.begin();
-  const auto copy_next = [&](size_t) -> Task<Status> {
-    const auto& [path, entry] = *next++;
+  std::vector<std::vector<HeldFiles::Copy>> batches = held_files.divide_into_batches(files);
+  const auto copy_next = [&](size_t index) -> Task<Status> {
     for (size_t copy_count = 1; !is_superseded(); ++copy_count) {
-      const Status status = co_await copy_file(held_files, path, entry);
+      const Status status = co_await copy_batch(held_files, batches[index]);
       if (status.get_code() != kFileNotClosed || copy_count == kMaxCopyCount) co_return status;
     }
     co_return make_change_error();
   };
-  CO_RETURN_IF_ERROR(co_await run_concurrently(files.size(), context_.window_size, copy_next));
+  CO_RETURN_IF_ERROR(co_await run_concurrently(batches.size(), context_.window_size, copy_next));
   uint64_t byte_count = 0;
   for (const auto& [path, hidden] : hidden_entries_) byte_count += hidden.copy.size;
   co_return byte_count;
@@ -265,7 +271,7 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
 /// A restored file may be in use under another name, or under none, while its data is still only in
 /// the archive. A read waits for its chunk.
 Task<Status> CheckpointWriter::complete_import(const SnapshotEntry& entry) {
-  if (entry.type != EntryType::kRegular) co_return {};
+  if (entry.type != EntryType::kRegular || !is_imported_id(entry.contents.file)) co_return {};
   const Result<Attributes> attributes = co_await file_system_.get_attributes(entry.contents.file);
   if (!attributes || !attributes->is_importing) co_return {};
   const uint64_t chunk_size = context_.environment.layout.chunk_size;

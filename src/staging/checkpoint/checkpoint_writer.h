@@ -60,8 +60,7 @@ class CheckpointWriter {
   Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;
   std::string make_hidden_path(const std::string& path) const;
-  Task<Status> copy_file(HeldFiles& held_files, const std::string& path,
-                         const SnapshotEntry& entry);
+  Task<Status> copy_batch(HeldFiles& held_files, std::vector<HeldFiles::Copy>& copies);
   Task<Status> complete_import(const SnapshotEntry& entry);
   Task<Status> restrict_directory(std::string path, uint32_t old_mode, uint32_t mode);
   Task<Status> restrict_directories(const Manifest& next);

@@ -21,7 +21,7 @@ struct WatchedInode {
   bool is_marker = false;  ///< One of its names may match a `--checkpoint-marker`.
   bool is_unsynced = false;
   bool needs_close_check = false;  ///< The scan finds it closed, and it is not exempt.
-  uint64_t protected_size = 0;     ///< A change below this offset needs `PreserveFile`.
+  uint64_t protected_size = 0;     ///< A change below this offset needs `PreserveFiles`.
 
   friend bool operator==(const WatchedInode&, const WatchedInode&) = default;
 };
@@ -77,6 +77,7 @@ struct WatchInodes {
 
   RoundId round;
   std::vector<WatchedInode> inodes;
+  std::vector<NodeId> relayed_nodes;  ///< The receiver calls them, and fails if one does.
 };
 
 /// Ends the scan. Fails like `WatchInodes`. The reply has the files with `needs_close_check` that
@@ -157,15 +158,26 @@ struct RequestRound {
   RoundId last_round;
 };
 
-/// Replies whether the sender may overwrite `file`, because no cut reads it any more. It never
-/// waits: the calls that make the clone need the receive credit.
-struct PreserveFile {
-  static constexpr std::string_view kName = "staging.PreserveFile";
+/// Replies with those of `files` that the sender may overwrite, because no cut reads them any more.
+/// It never waits: the calls that make the clones need the receive credit.
+struct PreserveFiles {
+  static constexpr std::string_view kName = "staging.PreserveFiles";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = bool;
+  using Reply = std::vector<FileId>;
 
   std::string store_path;
-  FileId file;
+  uint64_t watch_version = 0;  ///< Changes with each `WatchInodes`, which voids earlier replies.
+  std::vector<FileId> files;
+};
+
+/// A further reply to a `PreserveFiles`, once the clones that it began exist.
+struct AnnouncePreservedFiles {
+  static constexpr std::string_view kName = "staging.AnnouncePreservedFiles";
+  static constexpr Channel kChannel = Channel::kMetadata;
+
+  std::string store_path;
+  uint64_t watch_version = 0;
+  std::vector<FileId> files;
 };
 
 /// Replies whether the sender may remove results, because those of all cuts up to `last_round` have

@@ -1,5 +1,7 @@
 #include "staging/checkpoint/directory_lock.h"
 
+#include <cmath>
+
 #include "base/task_group.h"
 #include "staging/job/mount_handover.h"
 
@@ -7,38 +9,43 @@ namespace mayfly::staging {
 namespace {
 
 constexpr Duration kCallTimeout = 3s;
-constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxScanCount = 8;
 constexpr size_t kMaxUnlockCallCount = 4;
 constexpr size_t kInodesPerCall = 2048;
 constexpr size_t kEntriesPerCall = 256;
+constexpr size_t kPartConcurrency = 4;
+/// With more nodes, the leader sends the inodes only to those that relay them.
+constexpr size_t kMaxDirectNodeCount = 16;
 
 CallOptions make_call_options(const StagingEnvironment& environment) {
   return {.deadline = environment.executor.get_time() + kCallTimeout};
+}
+
+/// Returns the part `index` of `items`, if those are divided into parts of `size`.
+template <typename T>
+std::span<const T> get_part(std::span<const T> items, size_t index, size_t size) {
+  return items.subspan(index * size, std::min(size, items.size() - index * size));
 }
 
 /// Returns once each holder of the plan has handled `request`, or has been evicted.
 template <typename Request>
 Task<Status> call_plan_holders(const StagingEnvironment& environment, const Attempt& attempt,
                                Request request) {
-  for (const NodeId holder : get_plan_holders(environment)) {
-    while (!environment.membership.is_sole_survivor() &&
-           environment.membership.get_view().is_member(holder) &&
-           !co_await environment.endpoint.call(holder, request, make_call_options(environment))) {
-      co_await sleep_for(kRetryDelay);
-      CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
-    }
-  }
+  for (const NodeId holder : get_plan_holders(environment))
+    CO_RETURN_IF_ERROR(co_await call_participant(environment, attempt, holder, request));
   co_return {};
 }
 
 }  // namespace
 
 Task<Status> DirectoryLock::call_all_nodes(std::function<Task<Status>(NodeId)> call_node) {
-  const Status status = co_await run_concurrently(
-      nodes_.size(), nodes_.size(), [&](size_t index) { return call_node(nodes_[index]); });
-  if (status && join_count_ == get_join_count(environment_.membership.get_view())) co_return {};
-  co_return Error{kConflict, "it cannot be locked on all nodes"};
+  co_return check_calls(co_await run_concurrently(
+      nodes_.size(), nodes_.size(), [&](size_t index) { return call_node(nodes_[index]); }));
+}
+
+Status DirectoryLock::check_calls(const Status& status) const {
+  if (status && join_count_ == get_join_count(environment_.membership.get_view())) return {};
+  return Error{kConflict, "it cannot be locked on all nodes"};
 }
 
 template <typename Request>
@@ -68,21 +75,25 @@ Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
 }
 
 Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {
-  while (!inodes.empty()) {
-    const auto part = inodes.first(std::min(inodes.size(), kInodesPerCall));
-    inodes = inodes.subspan(part.size());
-    const WatchInodes request{round_, {part.begin(), part.end()}};
-    CO_RETURN_IF_ERROR(co_await call_all_nodes([&](NodeId node) {
-      return environment_.endpoint.call(node, request, make_call_options(environment_));
-    }));
-  }
-  co_return {};
+  const size_t group_size =
+      nodes_.size() <= kMaxDirectNodeCount ? 1 : static_cast<size_t>(std::sqrt(nodes_.size()));
+  const size_t group_count = divide_rounding_up(nodes_.size(), group_size);
+  const auto send_part = [&](size_t index) -> Task<Status> {
+    const auto part = get_part(inodes, index / group_count, kInodesPerCall);
+    const auto group = get_part(std::span(nodes_), index % group_count, group_size);
+    const WatchInodes request{round_, {part.begin(), part.end()}, {group.begin() + 1, group.end()}};
+    co_return co_await environment_.endpoint.call(group.front(), request,
+                                                  make_call_options(environment_));
+  };
+  const size_t part_count = divide_rounding_up(inodes.size(), kInodesPerCall);
+  co_return check_calls(co_await run_concurrently(part_count * group_count,
+                                                  kPartConcurrency * group_count, send_part));
 }
 
 Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inodes) {
   std::vector<WatchedInode> watched_inodes;
   for (size_t scan_count = 0; scan_count < kMaxScanCount; ++scan_count) {
-    Result<CheckpointScan> scan = co_await scan_checkpoint(environment_.file_system, checkpoint_);
+    Result<CheckpointScan> scan = co_await scan_checkpoint(environment_, checkpoint_);
     if (scan.get_code() == kConflict) continue;
     CO_RETURN_IF_ERROR(scan);
     std::vector<WatchedInode> inodes = list_inodes(*scan);
@@ -119,18 +130,21 @@ Task<> DirectoryLock::release_lock(UnlockDirectory::Outcome outcome) {
 Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path,
                      CutReplica cut) {
   const std::vector<NodeId> holders = get_plan_holders(environment);
+  std::vector<ReplicateCut> parts;
+  for (const auto& [path, entry] : cut.entries) {
+    if (parts.empty() || parts.back().entries.size() == kEntriesPerCall) {
+      parts.push_back(
+          {{store_path, cut.serial}, cut.directory_mode, cut.entries.size(), cut.first_passes});
+    }
+    parts.back().entries.push_back({path, entry});
+  }
   std::ignore =
       co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
-        for (auto next = cut.entries.begin(); next != cut.entries.end();) {
-          ReplicateCut request{
-              {store_path, cut.serial}, cut.directory_mode, cut.entries.size(), cut.first_passes};
-          for (; next != cut.entries.end() && request.entries.size() < kEntriesPerCall; ++next) {
-            request.entries.push_back({next->first, next->second});
-          }
-          if (!co_await environment.endpoint.call(holders[index], request,
-                                                  make_call_options(environment)))
-            break;
-        }
+        std::ignore =
+            co_await run_concurrently(parts.size(), 2 * kPartConcurrency, [&](size_t part_index) {
+              return environment.endpoint.call(holders[index], parts[part_index],
+                                               make_call_options(environment));
+            });
         co_return {};
       });
 }

@@ -38,6 +38,7 @@ class DirectoryLock {
   template <typename Request>
   Task<Result<typename Request::Reply>> collect_replies(const Request& request);
   Task<Status> call_all_nodes(std::function<Task<Status>(NodeId)> call_node);
+  Status check_calls(const Status& status) const;
   Task<Status> watch_inodes(std::span<const WatchedInode> inodes);
 
   const StagingEnvironment& environment_;

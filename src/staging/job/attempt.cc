@@ -13,6 +13,12 @@ std::vector<NodeId> get_participants(const StagingEnvironment& environment) {
   return environment.membership.get_view().get_members();
 }
 
+bool is_participant(const StagingEnvironment& environment, NodeId node) {
+  return environment.membership.is_sole_survivor()
+             ? node == environment.endpoint.get_self()
+             : environment.membership.get_view().is_member(node);
+}
+
 Attempt::Attempt(const StagingEnvironment& environment, Job job, Lineage lineage)
     : environment_(environment),
       job_(std::move(job)),

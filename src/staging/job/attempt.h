@@ -16,6 +16,7 @@ bool is_node_available(const Membership& membership);
 
 /// Returns the nodes that take part in jobs, in rank order: the members, or the sole survivor.
 std::vector<NodeId> get_participants(const StagingEnvironment& environment);
+bool is_participant(const StagingEnvironment& environment, NodeId node);
 
 /// An attempt that runs on this node, bound to the lease id that the node had when it started.
 class Attempt : public ListHook {
@@ -126,6 +127,22 @@ class Attempt : public ListHook {
   bool is_cloning_ = false;
   mutable std::atomic<bool> has_found_archive_broken_ = false;
 };
+
+/// Repeats `request` until `node` has handled it or takes no part in jobs any more. Fails if
+/// `attempt` ends first.
+template <typename Request>
+Task<Status> call_participant(const StagingEnvironment& environment, const Attempt& attempt,
+                              NodeId node, const Request& request) {
+  constexpr Duration kCallTimeout = 3s;
+  constexpr Duration kRetryDelay = 20ms;
+  while (is_participant(environment, node) &&
+         !co_await environment.endpoint.call(
+             node, request, {.deadline = environment.executor.get_time() + kCallTimeout})) {
+    co_await sleep_for(kRetryDelay);
+    CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+  }
+  co_return {};
+}
 
 /// Returns whether a call has failed because the archive or its quota is full.
 bool is_space_fault(const Error& error);

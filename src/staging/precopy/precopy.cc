@@ -507,8 +507,9 @@ class Precopier final : public Copier {
     HeldFiles held_files(context_, attempt_);
     const auto clone_and_write = [&]() -> Task<Result<VerifiedCopy>> {
       // `write_precopy` finds out why a file cannot be opened.
-      if (co_await held_files.open_files(files))
-        CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
+      if (co_await held_files.hold_files(files))
+        CO_RETURN_IF_ERROR(
+            co_await held_files.clone_files(files, environment_.endpoint.get_self()));
       const std::optional<FileId> clone = held_files.find_clone(name, entry);
       if (!clone) co_return co_await write_precopy(source, batch, name, path);
       Attributes cloned = source;

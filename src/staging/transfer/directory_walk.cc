@@ -1,6 +1,7 @@
 #include "staging/transfer/directory_walk.h"
 
 #include <climits>
+#include <list>
 
 #include "base/task_group.h"
 #include "staging/archive/temporary_name.h"
@@ -13,6 +14,13 @@ namespace {
 /// A pass only looks at most of its files, so the cost of a call would dominate.
 constexpr size_t kMaxPassBatchSize = 8 * kMaxBatchSize;
 
+/// A directory may have this many unsent files, whatever the node's other directories have.
+constexpr size_t kMinPendingFileCount = 256;
+/// An unsent file takes less than a tenth of this, unless its name is long.
+constexpr uint64_t kBudgetBytesPerPendingFile = kKiB;
+
+/// At most one for each node, oldest first. In the order of ranks, all walks would begin at rank 0.
+using PendingBatches = std::list<std::pair<NodeId, PrimaryGroup<ListedEntry>>>;
 using PathList = std::vector<std::string>;
 
 bool is_everything(const PathList& paths) { return paths.size() == 1 && paths.front().empty(); }
@@ -114,7 +122,7 @@ class DirectoryWalk {
     }
     const Status status =
         co_await (is_everything(selected_paths_) ? list_source() : look_up_selected_entries());
-    co_await send_pending_files();
+    while (!pending_batches_.empty()) co_await send_batch(pending_batches_.begin());
     co_return status;
   }
 
@@ -186,30 +194,47 @@ class DirectoryWalk {
       std::ignore = co_await publish_records(std::vector(1, record));  // Fails only if cancelled.
       co_return;
     }
-    if (mode_ != JobMode::kMeasure) pending_files_.push_back(std::move(entry));
-    if (pending_files_.size() >=
-        (attempt_.get_job().is_pass() ? context_.pass_page_size : context_.page_size))
-      co_await send_pending_files();
+    if (mode_ != JobMode::kMeasure) co_await add_file(std::move(entry));
   }
 
-  Task<> send_pending_files() {
-    if (pending_files_.empty()) co_return;
-    context_.publisher.add_progress(attempt_, {.found_file_count = pending_files_.size()});
+  /// Sends full batches while the node has memory for the others, whose number grows with the
+  /// nodes.
+  Task<> add_file(ListedEntry entry) {
     const StagingEnvironment& environment = context_.environment;
-    const auto get_shard = [&](const ListedEntry& entry) {
-      // A renamed file's inode and first chunk stay in the shard of its first name.
-      return attempt_.get_job().transfer.direction == Direction::kStageOut
-                 ? get_inode_shard({entry.inode})
-                 : environment.layout.get_entry_shard(directory_->get_store_directory(),
-                                                      entry.name);
-    };
-    for (auto& group : group_by_primary(
-             environment.membership.get_view(), std::exchange(pending_files_, {}),
-             attempt_.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize, get_shard)) {
-      Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(
-          (group.items.size() + 4 * kMaxBatchSize - 1) / (4 * kMaxBatchSize));
-      batches_.spawn(copy_batch(std::move(group), std::move(window_slot)));
-    }
+    // A renamed file's inode and first chunk stay in the shard of its first name.
+    const ShardId shard =
+        attempt_.get_job().transfer.direction == Direction::kStageOut
+            ? get_inode_shard({entry.inode})
+            : environment.layout.get_entry_shard(directory_->get_store_directory(), entry.name);
+    const NodeId primary = environment.membership.get_view().get_assignment(shard).primary.node;
+    const auto [open_batch, is_new] = open_batches_.try_emplace(primary);
+    if (is_new)
+      open_batch->second = pending_batches_.insert(pending_batches_.end(), {primary, {shard}});
+    const auto batch = open_batch->second;
+    batch->second.items.push_back(std::move(entry));
+    ++pending_file_count_;
+    ++context_.pending_file_count;
+    if (batch->second.items.size() ==
+        (attempt_.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize))
+      co_return co_await send_batch(batch);
+    if (pending_file_count_ < kMinPendingFileCount ||
+        context_.pending_file_count < environment.memory_bytes / kBudgetBytesPerPendingFile)
+      co_return;
+    co_await send_batch(std::ranges::max_element(
+        pending_batches_, {}, [](const auto& item) { return item.second.items.size(); }));
+  }
+
+  Task<> send_batch(PendingBatches::iterator position) {
+    PrimaryGroup<ListedEntry> batch = std::move(position->second);
+    open_batches_.erase(position->first);
+    pending_batches_.erase(position);
+    const size_t file_count = batch.items.size();
+    pending_file_count_ -= file_count;
+    context_.pending_file_count -= file_count;
+    context_.publisher.add_progress(attempt_, {.found_file_count = file_count});
+    Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(
+        divide_rounding_up(file_count, 4 * kMaxBatchSize));
+    batches_.spawn(copy_batch(std::move(batch), std::move(window_slot)));
   }
 
   Task<Status> copy_batch(PrimaryGroup<ListedEntry> group, Credit /*window_slot*/) {
@@ -311,7 +336,9 @@ class DirectoryWalk {
   Status destination_status_;
   bool has_destination_ = false;
   bool has_other_failure_ = false;  ///< One without `FileRecord::lacks_space`.
-  std::vector<ListedEntry> pending_files_;
+  PendingBatches pending_batches_;
+  std::map<NodeId, PendingBatches::iterator> open_batches_;
+  size_t pending_file_count_ = 0;
   TaskGroup batches_;
   TaskGroup subdirectories_;
   size_t subdirectory_count_ = 0;

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "metadata/protocol/snapshot_messages.h"
 #include "rpc/transport.h"
 #include "staging/checkpoint/checkpoint_manifest.h"
 #include "staging/precopy/failed_paths.h"
@@ -110,17 +111,28 @@ struct ChunkWork {
 };
 
 /// Copies one file of a checkpoint's snapshot: from `clone`, if it is set, or from the original to
-/// `archive_path`. If that is empty, from the original to `clone`.
-struct SnapshotWork {
+/// `archive_path`. If that is empty, from the original to a new clone.
+struct SnapshotFile {
   SnapshotEntry entry;
   std::optional<FileId> clone;
   std::string archive_path;
   /// The sender will check that nothing has overwritten the original, which may thus be appended
   /// to.
   bool is_protected = false;
-  std::string symlink_target;
+};
 
-  bool is_valid() const { return clone || !archive_path.empty(); }
+struct SnapshotWork {
+  std::vector<SnapshotFile> files;  ///< All or none of them have an `archive_path`.
+  PinOwner clone_owner;
+
+  bool is_cloning() const { return files.front().archive_path.empty(); }
+  bool is_valid() const { return !files.empty(); }
+};
+
+/// The outcome of a `SnapshotFile`.
+struct SnapshotCopy {
+  VerifiedCopy copy;
+  FileId clone;  ///< The new one.
 };
 
 using Work = std::variant<DirectoryWork, BatchWork, ChunkWork, SnapshotWork>;
@@ -198,10 +210,10 @@ struct Totals {
 };
 
 struct WorkResult {
-  Totals totals;                    ///< Of a `DirectoryWork`, or a `BatchWork` of a pass.
-  std::vector<FileRecord> records;  ///< Of a `BatchWork`.
-  Result<FileChecksum> checksum;    ///< Of a `ChunkWork`.
-  Result<VerifiedCopy> copy;        ///< Of a `SnapshotWork`.
+  Totals totals;                             ///< Of a `DirectoryWork`, or a `BatchWork` of a pass.
+  std::vector<FileRecord> records;           ///< Of a `BatchWork`.
+  Result<FileChecksum> checksum;             ///< Of a `ChunkWork`.
+  std::vector<Result<SnapshotCopy>> copies;  ///< Of a `SnapshotWork`.
 };
 
 /// Runs the attempt `lineage.back()`. Fails with EBUSY if the node walks too many directories, and

@@ -48,9 +48,9 @@ struct Scheduler::ServedWork {
   ServedWork(const StagingEnvironment& environment, RunWork request)
       : attempt(environment, std::move(request.job), std::move(request.lineage)),
         work(std::move(request.work)) {
-    const auto* const file = std::get_if<SnapshotWork>(&work);
+    const auto* const snapshot = std::get_if<SnapshotWork>(&work);
     const auto* const chunks = std::get_if<ChunkWork>(&work);
-    if ((file != nullptr && file->archive_path.empty()) || (chunks != nullptr && chunks->clone))
+    if ((snapshot != nullptr && snapshot->is_cloning()) || (chunks != nullptr && chunks->clone))
       attempt.mark_cloning();
   }
 
@@ -76,22 +76,24 @@ Scheduler::Scheduler(const StagingEnvironment& environment, Publisher& publisher
       [this](CallContext&, RevokeAttempt request) { return serve_revocation(request); });
 }
 
-NodeId Scheduler::choose_node(ShardId shard, size_t failure_count) const {
+NodeId Scheduler::choose_node(WorkTarget target, size_t failure_count) const {
   const View& view = environment_.membership.get_view();
-  const NodeId primary = view.get_assignment(shard).primary.node;
-  const bool is_usable = view.is_member(primary) && failure_count < kMaxRemoteFailureCount &&
+  const auto* shard = std::get_if<ShardId>(&target);
+  const NodeId node =
+      shard != nullptr ? view.get_assignment(*shard).primary.node : std::get<NodeId>(target);
+  const bool is_usable = view.is_member(node) && failure_count < kMaxRemoteFailureCount &&
                          !environment_.membership.is_sole_survivor();
-  return is_usable ? primary : environment_.endpoint.get_self();
+  return is_usable ? node : environment_.endpoint.get_self();
 }
 
-Task<Result<WorkResult>> Scheduler::run_work(Attempt& parent, ShardId shard, Work work,
+Task<Result<WorkResult>> Scheduler::run_work(Attempt& parent, WorkTarget target, Work work,
                                              LossHandler on_loss) {
   RunWork request{
       .job = parent.get_job(), .lineage = parent.get_lineage(), .work = std::move(work)};
   AttemptId& attempt = request.lineage.emplace_back();
   for (size_t failure_count = 0;; ++failure_count) {
     CO_RETURN_IF_ERROR(co_await parent.confirm_lease());
-    const NodeId node = choose_node(shard, failure_count);
+    const NodeId node = choose_node(target, failure_count);
     attempt = {environment_.executor.get_random()};
     request.worker_lease = environment_.membership.get_view().get_lease_id(node);
     unclaimed_attempts_[attempt] = &parent;

@@ -9,6 +9,9 @@
 
 namespace mayfly::staging {
 
+/// A node, or the primary of a shard.
+using WorkTarget = std::variant<NodeId, ShardId>;
+
 /// Runs work on other nodes, and guarantees that two attempts of the same work never overlap.
 ///
 /// A job is a tree of calls, and an attempt ends only after its children have ended, unless its
@@ -29,10 +32,11 @@ class Scheduler {
 
   HangDetector& get_hang_detector() { return hang_detector_; }
 
-  /// Runs `work` on the primary of `shard`, or on this node if that fails, until an attempt
+  /// Runs `work` on `target`, or on this node if that fails, until an attempt
   /// completes. Fails with EBUSY if the node refuses a `DirectoryWork`, with ECANCELED if `parent`
   /// is cancelled, or with the error of `on_loss`, which may be null.
-  Task<Result<WorkResult>> run_work(Attempt& parent, ShardId shard, Work work, LossHandler on_loss);
+  Task<Result<WorkResult>> run_work(Attempt& parent, WorkTarget target, Work work,
+                                    LossHandler on_loss);
 
   /// Waits until neither `attempt` nor a descendant runs under a valid lease id. Fails with
   /// ECANCELED if this node is evicted first: an ancestor of `caller` then repeats the revocation.
@@ -45,7 +49,7 @@ class Scheduler {
  private:
   struct ServedWork;
 
-  NodeId choose_node(ShardId shard, size_t failure_count) const;
+  NodeId choose_node(WorkTarget target, size_t failure_count) const;
   Task<bool> broadcast_revocation(AttemptId attempt, bool RevokeAttempt::Reply::* is_busy);
   Task<Result<WorkResult>> serve_work(NodeId sender, RunWork request);
   Task<Result<WorkResult>> run_until_abandoned(NodeId sender, RunWork request);

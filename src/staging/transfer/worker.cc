@@ -93,8 +93,7 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
       result.records = co_await copy_batch(attempt, *copier, *batch);
     }
   } else if (const auto* snapshot = std::get_if<SnapshotWork>(&work)) {
-    const Credit slot = co_await context_.get_pools(attempt).running_files.acquire(1);
-    result.copy = co_await copy_snapshot_file(context_, attempt, *file_system, *snapshot);
+    result.copies = co_await copy_snapshot_files(context_, attempt, *file_system, *snapshot);
   } else {
     const auto& chunks = std::get<ChunkWork>(work);
     const Credit slot = co_await context_.get_pools(attempt).running_chunk_work.acquire(1);

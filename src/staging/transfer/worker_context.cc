@@ -84,7 +84,6 @@ WorkerContext::WorkerContext(const StagingEnvironment& environment,
       concurrency(get_staging_concurrency(environment.memory_bytes)),
       window_size(scale_limit(environment, 8, 64 * kKiB, 16)),
       page_size(scale_limit(environment, 16, 16 * kKiB, 256)),
-      pass_page_size(scale_limit(environment, 256, 8 * kKiB, 256)),
       archive_pools(window_size, concurrency, environment.memory_bytes / 2),
       fallback_pools(window_size, concurrency, environment.memory_bytes / 8) {}
 

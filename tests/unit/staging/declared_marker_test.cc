@@ -1,5 +1,7 @@
 // Which states of a checkpoint with a declared marker are committed.
 
+#include <ranges>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -585,6 +587,36 @@ TEST(DeclaredMarkerRuleTest, OverwriteWaitsForAClone) {
         writer));
     return testing::AssertionResult(cluster.get_checkpoint_after(1min)["part"] ==
                                     make_large_part('1'));
+  });
+}
+
+TEST(DeclaredMarkerRuleTest, RemovedAndClonedFilesOutlastTwoFailoversUntilTheirCommit) {
+  expect_rule_is_needed("pinned_inode_freed", []() -> testing::AssertionResult {
+    MarkerCluster cluster({.limits = kSlowArchive, .node_count = 6});
+    Contents expected{{"DONE", "1"}};
+    std::vector<FileId> removed_files;
+    for (char name = 'a'; name <= 'x'; ++name) expected[{name}] = std::string(30 * kKiB, name);
+    for (const auto& [name, contents] : std::views::reverse(expected))
+      cluster.save_file(name, contents);
+    for (char name = 'a'; name <= 'x'; ++name) {
+      const std::string path = std::string("/state/") + name;
+      if (name % 2 == 0) {
+        cluster.run_call(overwrite_store_file(cluster.get_survivor(), path, "2"));
+        continue;
+      }
+      removed_files.push_back(
+          *cluster.run_on_survivor(resolve_store_path(cluster.get_survivor(), path)));
+      cluster.run_call(remove_store_entry(cluster.get_survivor(), path));
+    }
+    for (const NodeId victim : {NodeId{4}, NodeId{5}}) {
+      cluster.get_nodes().crash_node(victim);
+      cluster.get_simulation().run_for(10s);
+    }
+    if (cluster.get_checkpoint_after(3min) != expected) return testing::AssertionFailure();
+    for (const FileId file : removed_files)
+      EXPECT_EQ(cluster.run_on_survivor(cluster.get_survivor().get_attributes(file)).get_code(),
+                ESTALE);
+    return testing::AssertionSuccess();
   });
 }
 

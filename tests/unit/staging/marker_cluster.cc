@@ -22,7 +22,7 @@ Task<Status> modify_store_file(FileSystem& file_system, std::string path, std::s
 }  // namespace
 
 MarkerCluster::MarkerCluster(const Options& options)
-    : DrainCluster(4, options.seed, options.limits) {
+    : DrainCluster(options.node_count, options.seed, options.limits) {
   Transfer checkpoint{.direction = Direction::kStageOut,
                       .archive_directory = "/saved",
                       .store_path = "/state",

@@ -16,6 +16,7 @@ class MarkerCluster : public DrainCluster {
     Contents restored;
     std::string allowed_unclosed;
     Duration interval = 60s;
+    uint32_t node_count = 4;
   };
 
   explicit MarkerCluster(const Options& options);
