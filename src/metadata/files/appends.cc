@@ -209,6 +209,16 @@ Task<Result<AppendRange>> serve_request(MetadataOperation operation, const Reser
   co_return range;
 }
 
+Task<> wait_for_queued_appends(MetadataShard& shard, FileId file) {
+  constexpr Duration kStallTimeout = 100ms;  // The call that has the turn may wait for the caller.
+  KeyedSemaphore<FileId>& queues = shard.get_turn_queues();
+  for (size_t count = queues.count_users(file); count > 1 && queues.count_users(file) > 0;
+       --count) {
+    const TimePoint deadline = shard.get_context().executor.get_time() + kStallTimeout;
+    if (!co_await queues.wait_for_release(file, deadline)) break;
+  }
+}
+
 void erase_append_state(const MetadataShard& shard, Mutation& mutation, FileId file) {
   RecordKey<AppendState> key = make_append_key(file);
   std::optional<AppendState> state = load_record(shard.get_store(), key);

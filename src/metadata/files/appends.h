@@ -13,6 +13,10 @@ namespace mayfly {
 
 Task<Result<AppendRange>> serve_request(MetadataOperation operation, const ReserveAppend& request);
 
+/// Waits until the appends to `file` that are queued now have reached the head of their queue,
+/// unless that stalls. It only lets requests be batched, so nothing may rely on it.
+Task<> wait_for_queued_appends(MetadataShard& shard, FileId file);
+
 void erase_append_state(const MetadataShard& shard, Mutation& mutation, FileId file);
 
 }  // namespace mayfly

@@ -5,6 +5,7 @@
 #include "base/byte_range_set.h"
 #include "base/planted_bug.h"
 #include "base/task_group.h"
+#include "metadata/files/appends.h"
 #include "metadata/files/users.h"
 #include "metadata/writers/writer_syncs.h"
 
@@ -12,6 +13,9 @@ namespace mayfly {
 namespace {
 
 constexpr size_t kCallConcurrency = 64;
+
+/// A round with fewer calls costs less than the delay that would let more closes share it.
+constexpr size_t kMinBatchedCallCount = 4;
 
 /// A shard's table holds the rows of two files that all nodes have open, and this many more.
 constexpr size_t kSpareRowCount = 64;
@@ -141,7 +145,26 @@ void forget_outdated_rows(MetadataShard& shard) {
   }
 }
 
+/// Returns the number of mounts that a round would call for a new size of `file`.
+size_t count_size_users(MetadataShard& shard, FileId file) {
+  const Result<Inode> inode = shard.load_inode(file);
+  if (!inode) return 0;
+  const auto readers = select_nodes(shard, file, *inode, MountAction::kResize);
+  const auto& rows = shard.get_mounts().rows;
+  return std::ranges::count_if(select_nodes(shard, file, *inode, MountAction::kApplyChanges),
+                               [&](LeasedNode node) {
+                                 const auto row = rows.find({file, node.node});
+                                 return row == rows.end() || !row->second.ignores_size ||
+                                        std::ranges::binary_search(readers, node);
+                               });
+}
+
 Task<Status> apply_pending_changes(MetadataShard& shard, FileId file) {
+  // Appends take turns, so each of their closes would otherwise cost a round of its own.
+  if (shard.get_turn_queues().count_users(file) > 0 &&
+      count_size_users(shard, file) >= kMinBatchedCallCount) {
+    co_await wait_for_queued_appends(shard, file);
+  }
   auto& pending_changes = shard.get_mounts().pending_changes;
   const Result<Inode> inode = shard.load_inode(file);
   if (!inode) pending_changes.erase(file);

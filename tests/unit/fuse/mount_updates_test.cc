@@ -109,6 +109,40 @@ TEST(MountUpdatesTest, ExtensionCostsOneCallForEachMountAndNoLookup) {
   }
 }
 
+/// Each node appends one record to a log that all have open, and closes it. Returns the number of
+/// calls to mounts.
+size_t count_calls_of_shared_log(uint32_t node_count) {
+  ClusterOptions options = make_mount_options();
+  options.node_count = node_count;
+  options.shard_count = node_count * (node_count - 1);
+  TestCluster cluster(options);
+  const FileId file = cluster.add_file().id;
+  const auto append_and_close = [](FileSystem& file_system, KernelFile log) -> Task<Status> {
+    const std::array<std::byte, 80> record = {};
+    CO_RETURN_IF_ERROR(co_await file_system.append_file(log.handle, record));
+    CO_RETURN_IF_ERROR(co_await file_system.flush_file(log.handle));
+    co_return co_await file_system.update_mounts(log.id, MountAction::kApplyChanges);
+  };
+  for (uint32_t index = 0; index < node_count; ++index)
+    cluster.get_node({index}).get_services<TestMount>().open_file(file);
+  cluster.take_requests();
+  std::vector<Future<Empty>> closes;
+  for (uint32_t index = 0; index < node_count; ++index) {
+    TestMount& mount = cluster.get_node({index}).get_services<TestMount>();
+    closes.push_back(cluster.get_client({index}).start_task(
+        append_and_close(mount.node.get_file_system(), mount.file)));
+  }
+  for (const Future<Empty>& close : closes) close.get();
+  for (uint32_t index = 0; index < node_count; ++index)
+    EXPECT_EQ(cluster.get_node({index}).get_services<TestMount>().kernel.size, 4 + 80 * node_count);
+  return count_requests<UpdateMount>(cluster.take_requests());
+}
+
+TEST(MountUpdatesTest, ClosesOfQueuedAppendsShareTheirRounds) {
+  for (const uint32_t node_count : {6, 24})
+    EXPECT_LE(count_calls_of_shared_log(node_count), 3 * node_count);
+}
+
 TEST(MountUpdatesTest, PagesOfAFileThatNobodySyncsAreNotAnnounced) {
   MappedFile mapped;
   mapped.cluster.take_requests();
