@@ -25,17 +25,28 @@ Task<Result<ClientWriteResult>> SharedMemoryWrites::write_bytes(ClientWrite writ
   const absl::Cleanup releaser = [&] { release_file(file.id); };
   if (!active.size) active.size = notifier_.get_sizes().get_size(file.id);
   active.size->emptying_handles.erase(file.handle);
-  const uint64_t truncate_serial = active.get_truncate_serial();
+  const uint64_t truncate_serial = get_truncate_serial(file.id);
   CO_RETURN_IF_ERROR(co_await store_bytes(file, write));
   // No barrier waits for this, since its caller may hold a lock that this needs.
   CO_RETURN_IF_ERROR(co_await update_kernel(
       {file.id, write.offset, write.offset + write.bytes.size()}, truncate_serial));
+  if (is_truncated_since(file.id, truncate_serial)) co_await revalidate_kernel_size(file.id);
   // A watcher that has appeared meanwhile gets its event from the repetition.
   co_return ClientWriteResult{allows_write(file.id) ? kStored : kRefused, *handle};
 }
 
 bool SharedMemoryWrites::allows_write(FileId file) const {
   return !is_disabled_ && page_cache_.allows_external_write(file);
+}
+
+uint64_t SharedMemoryWrites::get_truncate_serial(FileId file) const {
+  const File& active = active_files_.at(file);
+  return active.ended_truncate_count + active.size->emptying_count +
+         page_cache_.get_remote_resize_count(file);
+}
+
+bool SharedMemoryWrites::is_truncated_since(FileId file, uint64_t serial) const {
+  return active_files_.at(file).truncate_count > 0 || get_truncate_serial(file) != serial;
 }
 
 std::optional<FileHandle> SharedMemoryWrites::find_handle(const ClientWrite& write) const {
@@ -68,9 +79,7 @@ Task<Status> SharedMemoryWrites::store_bytes(KernelFile file, const ClientWrite&
 Task<Status> SharedMemoryWrites::update_kernel(FileRange range, uint64_t truncate_serial) {
   File& active = active_files_.at(range.file);
   KernelSize& size = *active.size;
-  const auto is_truncated = [&] {
-    return active.truncate_count > 0 || active.get_truncate_serial() != truncate_serial;
-  };
+  const auto is_truncated = [&] { return is_truncated_since(range.file, truncate_serial); };
   if (is_truncated()) co_return co_await update_kernel_after_truncate(range);
   if (page_cache_.has_pages(range.file)) co_return co_await page_cache_.apply_external_write(range);
   if (range.end <= size.minimum) co_return {};
@@ -97,6 +106,16 @@ Task<Status> SharedMemoryWrites::update_kernel_after_truncate(FileRange range) {
   range.end = std::min(range.end, attributes.size);
   if (range.begin >= range.end) co_return {};
   co_return co_await page_cache_.apply_external_write(range);
+}
+
+/// A notification that waited for a lock or a thread may have undone a truncate in the kernel.
+Task<> SharedMemoryWrites::revalidate_kernel_size(FileId file) {
+  while (active_files_.at(file).truncate_count > 0) co_await changed_.wait();
+  const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+  if (!attributes || !page_cache_.is_file_open(file)) co_return;
+  page_cache_.mark_outdated(file);
+  // The next `read` reports a failure.
+  std::ignore = co_await page_cache_.revalidate_file(*attributes, /*may_have_inode_lock=*/false);
 }
 
 Task<> SharedMemoryWrites::run_barrier(FileHandle handle) {

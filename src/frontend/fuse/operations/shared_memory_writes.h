@@ -56,16 +56,18 @@ class SharedMemoryWrites final : public ClientMutations {
     uint64_t stored_end = 0;           ///< Of the writes with `stored_end_serial`.
     uint64_t stored_end_serial = 0;
     CreditPool size_mutex{1};
-
-    /// Changes at the end of each truncate and of each open with O_TRUNC.
-    uint64_t get_truncate_serial() const { return ended_truncate_count + size->emptying_count; }
   };
 
   std::optional<FileHandle> find_handle(const ClientWrite& write) const;
   bool allows_write(FileId file) const;
+  /// Changes at the end of each truncate and of each open with O_TRUNC, and when the update for
+  /// another node's truncate arrives.
+  uint64_t get_truncate_serial(FileId file) const;
+  bool is_truncated_since(FileId file, uint64_t serial) const;
   Task<Status> store_bytes(KernelFile file, const ClientWrite& write);
   Task<Status> update_kernel(FileRange range, uint64_t truncate_serial);
   Task<Status> update_kernel_after_truncate(FileRange range);
+  Task<> revalidate_kernel_size(FileId file);
   void release_file(FileId file);
 
   FileSystem& file_system_;

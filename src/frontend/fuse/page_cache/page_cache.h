@@ -91,6 +91,9 @@ class PageCache {
   /// Returns whether the kernel may have cached pages of `file`.
   bool has_pages(FileId file) const;
 
+  /// Returns how often an update has reported a truncate or `fallocate` since `file` was opened.
+  uint64_t get_remote_resize_count(FileId file) const;
+
   /// Returns whether a write to the open `file` may bypass the kernel.
   bool allows_external_write(FileId file) const;
 
@@ -235,6 +238,7 @@ class PageCache {
     bool is_quiescent = false;          ///< `validated` has no writer, and the kernel has its size.
     bool has_deferred_size_update = false;  ///< `serve_size_update` has returned without one.
     size_t propagating_resize_count = 0;    ///< Calls of `propagate_resize` in progress.
+    uint64_t remote_resize_count = 0;       ///< See `get_remote_resize_count`.
     uint64_t open_serial = 0;               ///< Identifies the last `add_file`.
     uint64_t outdated_serial = 0;           ///< Identifies the last `mark_outdated`.
     std::unique_ptr<CreditPool> update_mutex;
@@ -273,7 +277,7 @@ class PageCache {
 
   // In page_cache_extensions.cc.
   Task<> serve_size_update(FilePointer cached);
-  Task<> update_size_beyond(FileId file, uint64_t size);
+  Task<> revalidate_resized_file(FileId file, uint64_t size);
 
   // In page_cache_leases.cc.
   std::vector<FileId> list_readable_files() const;

@@ -22,7 +22,7 @@ Task<Status> PageCache::propagate_resize(FileId file, uint64_t size) {
   const Status status = co_await file_system_.update_mounts(file, MountAction::kResize);
   if (cached && --cached->propagating_resize_count == 0 &&
       std::exchange(cached->has_deferred_size_update, false)) {
-    executor_.spawn(update_size_beyond(file, size));
+    executor_.spawn(revalidate_resized_file(file, size));
   }
   co_return status.get_code() == ESTALE ? Status() : status;
 }
@@ -34,7 +34,7 @@ Task<> PageCache::serve_size_update(FilePointer cached) {
   const auto update_size = [](PageCache* self, FileId file, std::shared_ptr<bool> flag) -> Task<> {
     const Result<KernelAttributes> kernel = co_await self->descriptors_.get_attributes(file);
     if (!self->find_file(file)) self->descriptors_.close_file(file);
-    if (kernel) co_await self->update_size_beyond(file, kernel->size);
+    if (kernel) co_await self->revalidate_resized_file(file, kernel->size);
     *flag = true;
     self->size_update_changed_.notify_all();
   };
@@ -49,14 +49,14 @@ Task<> PageCache::serve_size_update(FilePointer cached) {
   }
 }
 
-/// Revalidates `file` if it is longer than `size`, or if a truncate has removed bytes that the
-/// kernel may have. The next `read` reports a failure.
-Task<> PageCache::update_size_beyond(FileId file, uint64_t size) {
+/// Revalidates `file` if it has another size than `size`, or if a truncate has removed bytes that
+/// the kernel may have. The next `read` reports a failure.
+Task<> PageCache::revalidate_resized_file(FileId file, uint64_t size) {
   const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
   const FilePointer cached = find_file(file);
   if (!attributes || !cached) co_return;
   const bool is_truncated = attributes->truncate_count != cached->validated.truncate_count;
-  if (attributes->size > size || (is_truncated && (attributes->size < size || cached->has_pages)))
+  if (attributes->size != size || (is_truncated && cached->has_pages))
     std::ignore = co_await revalidate_file(*attributes);
 }
 

@@ -9,6 +9,11 @@ bool PageCache::has_pages(FileId file) const {
   return cached && cached->has_pages;
 }
 
+uint64_t PageCache::get_remote_resize_count(FileId file) const {
+  const FilePointer cached = find_file(file);
+  return cached ? cached->remote_resize_count : 0;
+}
+
 bool PageCache::allows_external_write(FileId file) const {
   const FilePointer cached = find_file(file);
   // A reader may wait for IN_MODIFY, also to open the file again. Only the inode lock keeps a write

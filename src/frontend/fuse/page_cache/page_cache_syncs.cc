@@ -20,6 +20,7 @@ Task<MountState> PageCache::update_mount(MountUpdate update) {
                                                        : write_back_file(file));
     if (!find_file(file)) descriptors_.close_file(file);
   } else if (update.action == MountAction::kResize) {
+    ++find_file(file)->remote_resize_count;
     if (has_readers(file)) co_await serve_size_update(find_file(file));
   } else if (update.action == MountAction::kRevalidate) {
     mark_outdated(file);  // The writer may not have published its changes.
@@ -38,6 +39,7 @@ Task<MountState> PageCache::update_mount(MountUpdate update) {
 Task<Status> PageCache::apply_changes(FilePointer cached, FileChanges changes) {
   const FileId file = cached->validated.id;
   if (changes.truncate_count != cached->validated.truncate_count) {
+    ++cached->remote_resize_count;
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
     CO_RETURN_IF_ERROR(co_await revalidate_file(attributes));
     if (changes.truncate_count != attributes.truncate_count) changes.min_size = 0;
