@@ -326,6 +326,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After `dup2` onto a stream's descriptor, the stream's output was dropped](bugs/client-stream-output-lost-after-dup2.md)
 - [A surviving preloaded rank cleared the mark of a killed one](bugs/client-surviving-rank-clears-kill.md)
 - [A preloaded `O_DSYNC` write to a small file did not count as a sync](bugs/client-synchronous-write-not-committed.md)
+- [A write through shared memory raised the kernel's size again after a truncate](bugs/client-late-notification-undoes-truncate.md)
 - [An open with `O_TRUNC` beside a write through shared memory left the kernel's size at 0](bugs/client-truncating-open-leaves-kernel-size-zero.md)
 - [In a time namespace, a process read stale data from the mirror of an evicted node](bugs/client-time-namespace-stale-read.md)
 - [A preloaded append of 1 MiB from one unaligned buffer was torn](bugs/client-unaligned-append-torn.md)
@@ -891,6 +892,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Separate machines](separate-machines.md)
 - [The shared-memory client](shared-memory-client.md)
 - [Programs that use a mapping as shared memory](shared-memory-files.md)
+- [Many processes that write one file](shared-file-storm.md)
 - [Writes through shared memory](shared-memory-writes.md)
 - [The whole-cluster simulator](simulator.md)
 - [Eight million small files](small-files.md)

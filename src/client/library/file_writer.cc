@@ -52,12 +52,17 @@ int64_t FileWriter::write(int descriptor, std::span<const iovec> segments, int64
   const bool is_skipped = skip_count_.load() > 0 && skip_count_.fetch_sub(1) > 0;
   const bool is_long = std::cmp_greater(length, kMaxIoSize);
   const bool needs_event = needs_event_.load() && needs_event_.exchange(false);
-  if (!warm_up.admit_call(is_long) || is_skipped || (needs_event && !is_long) ||
+  if (needs_event && offset > 0) may_be_shared_ = true;
+  // The kernel would admit one write of all the node's processes at a time.
+  const bool may_be_shared = may_be_shared_;
+  const bool avoids_kernel = is_long || may_be_shared;
+  if (!warm_up.admit_call(avoids_kernel) || is_skipped || (needs_event && !avoids_kernel) ||
       !is_plain_write(descriptor, offset + length))
     return kUseMount;
   Connection* const connection = connect_to_device(identity_.device);
   const uint64_t min_buffer_size = is_long ? kMinWindowBytes : length;
-  if (connection == nullptr || connection->get_buffer_size() < min_buffer_size ||
+  if (connection == nullptr ||
+      (!may_be_shared && connection->get_buffer_size() < min_buffer_size) ||
       !are_segments_readable(segments)) {
     return kUseMount;
   }
@@ -81,7 +86,7 @@ int64_t FileWriter::write(int descriptor, std::span<const iovec> segments, int64
 TransferResult FileWriter::write_pieces(Connection& connection, int descriptor,
                                         SegmentCursor segments, uint64_t offset, uint64_t length) {
   const uint64_t end = offset + length;
-  const bool is_long = length > kMaxIoSize;
+  const bool is_long = length > std::min<uint64_t>(kMaxIoSize, connection.get_buffer_size());
   const uint64_t piece_size =
       is_long ? std::min<uint64_t>(kMaxIoSize, connection.get_buffer_size() / kWindowSize) : length;
   std::array<Piece, kWindowSize> window;

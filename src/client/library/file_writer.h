@@ -32,7 +32,9 @@ class FileWriter {
   std::atomic<uint64_t> handle_ = 0;  ///< 0 until it is known.
   std::atomic<uint32_t> epoch_ = 0;
   std::atomic<bool> needs_event_ = false;  ///< The first write must raise IN_MODIFY.
-  std::atomic<int32_t> skip_count_ = 0;    ///< Of the next writes that use the mount.
+  /// The first write was not at offset 0, as that of all but one rank of a shared checkpoint.
+  std::atomic<bool> may_be_shared_ = false;
+  std::atomic<int32_t> skip_count_ = 0;  ///< Of the next writes that use the mount.
 };
 
 }  // namespace mayfly::client

@@ -18,9 +18,9 @@ constinit Mode mode = Mode::kNever;
 
 }  // namespace
 
-bool WarmUp::admit_call(bool is_large) {
+bool WarmUp::admit_call(bool is_costly) {
   if (mode != Mode::kAfterWarmUp) return mode == Mode::kAlways;
-  if (is_large || counted_call_count_ >= call_count_) return true;
+  if (is_costly || counted_call_count_ >= call_count_) return true;
   ++counted_call_count_;
   return false;
 }

@@ -14,9 +14,9 @@ class WarmUp {
   explicit constexpr WarmUp(uint32_t call_count, bool starts_warm = false)
       : call_count_(call_count), counted_call_count_(starts_warm ? call_count : 0) {}
 
-  /// Counts a call, and returns whether it may use the fast path. A call that `is_large` pays for
-  /// the setup by itself.
-  bool admit_call(bool is_large = false);
+  /// Counts a call, and returns whether it may use the fast path. A call that `is_costly` without
+  /// that path pays for the setup by itself.
+  bool admit_call(bool is_costly = false);
 
   /// Begins again, as after an attempt that was of no use.
   void reset_count() { counted_call_count_ = 0; }

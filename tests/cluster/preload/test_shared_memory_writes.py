@@ -119,6 +119,43 @@ def test_threads_and_processes_share_a_file_while_duplicates_close(directories, 
     assert list(map(int, paths[2].read_bytes()[1:].split())) == list(range(400))
 
 
+def write_strided_records(rank, flags, uses_seek, record_size):
+    """Returns the number of system calls that write."""
+    descriptor, data = os.open("file", flags | os.O_CREAT), bytes([rank]) * record_size
+    previous_count = count_kernel_writes()
+    for offset in range(rank * record_size, 24 * record_size, 4 * record_size):
+        if uses_seek:
+            os.lseek(descriptor, offset, os.SEEK_SET)
+        count = os.write(descriptor, data) if uses_seek else os.pwrite(descriptor, data, offset)
+        assert count == record_size
+    os.fsync(descriptor)
+    os.close(descriptor)
+    return count_kernel_writes() - previous_count
+
+
+@pytest.mark.parametrize("flags, uses_seek, record_size", [
+    (os.O_WRONLY, False, 47008), (os.O_RDWR, True, 47008), (os.O_RDWR, False, MIB - 1)])
+def test_ranks_of_a_shared_checkpoint_never_write_under_the_inode_lock(
+        start_store, flags, uses_seek, record_size):
+    """The last record size exceeds every buffer. Only rank 0 cannot tell that it shares the file."""
+    store = start_store(2, "--memory", "256M")
+    prefix = [*PRELOAD_PREFIX, "env", "-u", "MAYFLY_FAST_PATHS"]
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(Client(mount, prefix)) for mount in store.mounts * 2]
+        counts = call_concurrently(clients, write_strided_records, flags, uses_seek, record_size)
+    assert counts[1:] == [0, 0, 0]
+    expected = b"".join(bytes([rank]) * record_size for rank in range(4)) * 6
+    is_intact = (store.mounts[1] / "file").read_bytes() == expected
+    assert is_intact
+
+
+def test_first_write_beyond_offset_0_raises_an_event(client, directories):
+    descriptor = client.call(os.open, "file", os.O_WRONLY | os.O_CREAT)
+    with open(add_watch(directories[0]), "rb") as instance:
+        assert client.call(write_with_count, os.pwrite, descriptor, b"x", 100) == (1, 0)
+        assert take_events(instance.fileno())
+
+
 def write_through_two_descriptors():
     descriptors = [open_writer(), os.open("file", os.O_WRONLY)]
     os.pwrite(descriptors[1], b"a", 0)
@@ -233,6 +270,30 @@ def get_kernel_size(descriptor):
 
 def test_kernel_has_the_size_after_a_concurrent_truncating_open(client):
     client.call(race_truncating_opens_and_writes)
+
+
+def race_truncates_and_extensions(truncated_path):
+    descriptor, thread_count = open_writer(os.O_RDWR), 8
+    barrier = threading.Barrier(thread_count + 1)
+    truncated_descriptor = os.open(truncated_path, os.O_WRONLY)
+
+    def run_step(index):
+        barrier.wait()
+        if index == thread_count:
+            time.sleep(random.random() / 2000)
+            os.ftruncate(truncated_descriptor, 1)
+        else:
+            os.pwrite(descriptor, b"x", 5000 * (index + 1))
+
+    for _ in range(200):
+        run_in_parallel(run_step, range(thread_count + 1))
+        assert get_kernel_size(descriptor) <= os.stat(truncated_path).st_size
+        os.ftruncate(descriptor, 1)
+
+
+@pytest.mark.parametrize("rank", [0, 1], ids=["local", "remote"])
+def test_extending_writes_do_not_undo_a_truncate_in_the_kernel(client, paths, rank):
+    client.call(race_truncates_and_extensions, paths[rank])
 
 
 def write_with_invalid_arguments():
