@@ -37,13 +37,11 @@ A file for each process took 2.1 to 2.2 s in both settings, of which the creates
 Each process opens a log, appends 80 bytes and closes it. Appends take turns, so the closes arrived one at a time, and each got a
 [round](sync-rounds.md) of its own that raised the size on every mount.
 
-| Option | Verdict |
-|---|---|
-| Omit write-only mounts | [Tried earlier](round-trips-of-mutations.md): a lock from `SEEK_END` then used an old size |
-| The same, and correct such a lock from the caller's `struct flock` | Not built. It needs an error where /proc hides the call, and does nothing for `O_RDWR` |
-| A round first waits for the appends that are queued at the primary | Chosen. No promise changes. A close can wait for two passes of the queue, while its own append has waited for one |
+[Mounts that only write the file are now omitted](round-trips-of-mutations.md), which helps neither under Yama nor with `O_RDWR` or
+readers. So a round that would call four mounts or more first waits for the appends that are queued at the primary. No promise changes.
+A close can wait for two passes of that queue, while its own append has waited for one.
 
-All requests, counted by a temporary log in `Endpoint::serve_frame`, with 4 processes on each node; one run each:
+The table shows this change alone, before any mount was omitted. All requests, counted by a temporary log in `Endpoint::serve_frame`, with 4 processes on each node; one run each:
 
 | Each process | Before, 8 and 32 nodes | Growth | After | Growth | Seconds on 32 nodes |
 |---|---|---:|---|---:|---|

@@ -137,7 +137,7 @@ def write_strided_records(rank, flags, uses_seek, record_size):
     (os.O_WRONLY, False, 47008), (os.O_RDWR, True, 47008), (os.O_RDWR, False, MIB - 1)])
 def test_ranks_of_a_shared_checkpoint_never_write_under_the_inode_lock(
         start_store, flags, uses_seek, record_size):
-    """The last record size exceeds every buffer. Only rank 0 cannot tell that it shares the file."""
+    """The last record size exceeds every buffer. Rank 0 cannot tell that it shares the file."""
     store = start_store(2, "--memory", "256M")
     prefix = [*PRELOAD_PREFIX, "env", "-u", "MAYFLY_FAST_PATHS"]
     with contextlib.ExitStack() as stack:
