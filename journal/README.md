@@ -16,6 +16,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Client
 
+- [An announced create or unlink can lose its inotify event](bugs/client-announced-call-loses-event.md)
 - [A sanitized program with its own default options does not start if the job replaces `ASAN_OPTIONS`](bugs/client-asan-link-order.md)
 - [Before Linux 6.6, a shared mapping that the preload library cannot serve gives `ENODEV`](bugs/client-bypassed-mmap-gives-enodev.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
@@ -258,6 +259,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Client
 
+- [A preloaded unlink in an unreachable directory gave `EIO` only after two timeouts](bugs/client-announced-call-waits-twice.md)
 - [With `--write-behind`, an append succeeded after a deferred write had failed](bugs/client-append-after-failed-write.md)
 - [`mayfly_close` in a child closed an unrelated descriptor](bugs/client-c-api-closes-other-file.md)
 - [After `mayfly_close`, an idle child kept the file from being staged out](bugs/client-c-api-file-open-in-child.md)
@@ -298,6 +300,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After an eviction, `pread` returned bytes that the same process had overwritten](bugs/client-mirror-hides-own-writes.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
+- [A preloaded create hung after a change of the mount table](bugs/client-nested-scope-deadlocks.md)
 - [A surviving rank's close hid a dead node's half slab of a shared file](bugs/client-other-rank-clears-lost-writer.md)
 - [One rank's close hid that another rank of a dead node had the file open](bugs/client-other-rank-hides-node-death.md)
 - [A placeholder could not be replaced at the node's limit of open files](bugs/client-placeholder-at-open-limit.md)

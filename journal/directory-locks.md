@@ -42,7 +42,7 @@ a node make four calls each, and the library announced nothing before the 17th. 
 
 | Change | Saves |
 |---|---|
-| Unlinks, and creates with `O_EXCL` or `O_TRUNC`, are announced from the first call, also by `fopen` | The lock over the network. It costs each such process a descriptor of the root, whose `opendir` no longer collects the times |
+| Unlinks, and creates with `O_EXCL` or `O_TRUNC`, are announced from the first call, also by `fopen` | The lock over the network. It costs each such process a descriptor of the root, whose `opendir` needs no other node |
 | A probe replaces the first plain unlink in a directory: the unlink of a name of 256 bytes passes the kernel's checks, and the daemon refuses it | One serial unlink for each process, for two local requests |
 | A name that the kernel has never had gets a placeholder inode, so its unlink needs no lookup | 1 of 2 requests, and 1 of 4 round trips |
 | The process keeps a descriptor of the last directory, and checks its path in the mirror | One FUSE request for each directory of the path |

@@ -113,7 +113,7 @@ std::optional<int> run_operation(auto operation) {
   return std::max(result, -1);
 }
 
-/// Returns an O_PATH descriptor, or -1.
+/// Returns an O_PATH descriptor, or -1 with errno set.
 FileDescriptor open_parent(int directory, std::string_view parent) {
   // A signal handler may have too little stack for PATH_MAX bytes.
   auto* const path = static_cast<char*>(alloca(parent.size() + 1));
@@ -235,7 +235,8 @@ std::optional<int> try_announced_unlink(int directory, const char* path) {
       return *result == -ENOENT || *result == -ESTALE ? kUseMount : *result;
     // Both steps must use one directory, whatever happens to its path.
     const FileDescriptor parent = open_parent(directory, split->parent);
-    return parent ? unlink_in_parent(*split, parent.get()) : kUseMount;
+    if (parent) return unlink_in_parent(*split, parent.get());
+    return errno == EIO ? -EIO : kUseMount;  // A repetition would wait for another timeout.
   });
 }
 

@@ -37,7 +37,7 @@ void CallScope::deliver_unhandled_signals() {
   ::pthread_sigmask(SIG_SETMASK, &mask, nullptr);
 }
 
-CallScope::CallScope() : saved_errno_(errno) {
+CallScope::CallScope() : outer_scope_(current_scope), saved_errno_(errno) {
   sigset_t signals;
   ::sigfillset(&signals);
   // The kernel kills a process that blocks the signal of its own fault.
@@ -48,7 +48,7 @@ CallScope::CallScope() : saved_errno_(errno) {
 }
 
 CallScope::~CallScope() {
-  current_scope = nullptr;
+  current_scope = outer_scope_;
   errno = saved_errno_;
   ::pthread_setcancelstate(saved_cancel_state_, nullptr);
   ::pthread_sigmask(SIG_SETMASK, &saved_mask_, nullptr);

@@ -7,6 +7,7 @@ namespace mayfly::client {
 /// Surrounds every use of the library's state. It gives a call the atomicity of a system call: no
 /// signal handler or thread cancellation interrupts it, and errno is restored. So a handler may
 /// call the library or leave by `longjmp`. For the same reason the library never calls `malloc`.
+/// Scopes may nest.
 ///
 /// Unless they say otherwise, the functions of `client` need a scope, are thread-safe, and return a
 /// negated errno value on failure.
@@ -30,6 +31,7 @@ class CallScope {
   CallScope& operator=(const CallScope&) = delete;
 
  private:
+  CallScope* outer_scope_;
   int saved_errno_;
   int saved_cancel_state_ = 0;
   sigset_t saved_mask_;

@@ -74,6 +74,7 @@ std::optional<ResolvedParent> resolve_parent(int start_directory, std::string_vi
   if (path.size() > kMaxParentPathLength) return std::nullopt;
   const std::optional<ResolvedFile> file =
       resolve_path(start_directory, path, ipc::ResolvePurpose::kTraversal);
+  if (file && file->error == EIO) return ResolvedParent{.is_unreachable = true};
   if (!file || file->error != 0) return std::nullopt;
   return ResolvedParent{start_directory,
                         path,
@@ -82,6 +83,7 @@ std::optional<ResolvedParent> resolve_parent(int start_directory, std::string_vi
 }
 
 std::optional<int> use_parent(const ResolvedParent& parent, absl::FunctionRef<int(int)> use) {
+  if (parent.is_unreachable) return -EIO;
   if (const std::optional<int> result = use_cached_parent(parent, use)) return result;
   // The calls of other threads in the previous directory may wait for a failed node.
   if (!cached_parent.mutex.try_lock()) return std::nullopt;

@@ -18,14 +18,16 @@ struct ResolvedParent {
   std::string_view path;
   const MountEntry* mount = nullptr;
   InodeIdentity identity;
+  bool is_unreachable = false;  ///< The walk has failed with EIO, and `identity` is not set.
 };
 
 /// Returns nothing if `path` is empty or long, or if the kernel must resolve it. Call it outside a
 /// `CallScope`.
 std::optional<ResolvedParent> resolve_parent(int start_directory, std::string_view path);
 
-/// Returns `use(descriptor)` for an O_PATH descriptor of `parent`, or nothing if there is none. A
-/// negative result makes the next call open the directory again.
+/// Returns `use(descriptor)` for an O_PATH descriptor of `parent`, or nothing if there is none. It
+/// returns -EIO for an unreachable one. A negative result makes the next call open the directory
+/// again.
 std::optional<int> use_parent(const ResolvedParent& parent, absl::FunctionRef<int(int)> use);
 
 }  // namespace mayfly::client

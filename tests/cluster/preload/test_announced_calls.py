@@ -1,6 +1,7 @@
 """Creates and unlinks whose round trips the preload library moves out of the directory's lock."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import resource
@@ -11,7 +12,7 @@ import time
 import pytest
 
 from support.client import Client, call_concurrently
-from support.inotify import add_watch, read_events
+from support.inotify import EVENT_MASK, add_watch, read_events
 from support.posix import expect_errno, open_descriptor
 from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
@@ -316,3 +317,56 @@ def test_unlink_of_a_killed_process_ends_before_it_is_reaped(start_store):
             assert not os.waitid(os.P_PID, client_pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     (store.mounts[0] / "file").write_bytes(b"retry")
     assert (store.mounts[1] / "file").read_bytes() == b"retry"
+
+
+def cycle_lock_file(unused_index, count):
+    for _ in range(count):
+        while True:
+            with contextlib.suppress(FileExistsError):
+                create_exclusively(["lock"])
+                break
+        os.unlink("lock")
+
+
+def watch_through_the_library():
+    libc = ctypes.CDLL(None)
+    assert libc.inotify_add_watch(libc.inotify_init(), b".", EVENT_MASK) >= 0
+
+
+@pytest.mark.parametrize("is_watch_known, max_lost_count", [(True, 0), (False, 1)])
+def test_watcher_gets_the_events_of_a_lock_file(start_store, is_watch_known, max_lost_count):
+    mount, count = start_store().mounts[0], 100
+    instance, _ = add_watch(mount)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(open(instance, "rb"))
+        clients = [stack.enter_context(Client(mount, PRELOAD_PREFIX)) for _ in range(3)]
+        if is_watch_known:
+            clients[0].call(watch_through_the_library)
+        call_concurrently(clients, cycle_lock_file, count)
+        assert read_events(instance).count("delete lock") >= len(clients) * count - max_lost_count
+
+
+def test_unreachable_directory_costs_one_timeout(start_store):
+    timeout_seconds = 3
+    store = start_store(3, "--io-timeout", f"{timeout_seconds}s")
+    directory = store.mounts[0] / "directory"
+    directory.mkdir()
+    with contextlib.ExitStack() as stack:
+        calls = []
+        for function in (create_exclusively, unlink_files):
+            for warm_up_count in (0, 2):
+                client = stack.enter_context(Client("/", PRELOAD_PREFIX))
+                client.call(os.getpid)
+                for _ in range(warm_up_count):
+                    client.call(warm_up, str(directory))
+                calls.append((client, function))
+        for daemon_id in [store.get_node(rank)["pid"] for rank in (1, 2)]:
+            stack.enter_context(pause_process(daemon_id))
+        time.sleep(3)  # The node's lease expires.
+        start_time = time.monotonic()
+        for client, function in calls:
+            client.start_call(function, [f"{directory}/file"])
+        for client, _ in calls:
+            with expect_errno(errno.EIO):
+                client.finish_call()
+        assert time.monotonic() - start_time < 1.9 * timeout_seconds

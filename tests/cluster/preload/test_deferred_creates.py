@@ -129,6 +129,17 @@ def test_open_gets_a_file_that_has_been_replaced_since(directories, rank):
             b"data", b"successor"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the kernel raises IN_CREATE only for a name that it lacks")
+def test_watcher_without_the_library_sees_a_create_that_another_process_has_found(directories):
+    instance, _ = add_watch(directories[0])
+    with open(instance, "rb"), Client(directories[0]) as client, announce_rivals(directories[0]):
+        client.call(create_ahead, "file")
+        (directories[0] / "file").stat()
+        client.call(finish_create, "file", b"data")
+        assert "create file" in read_events(instance)
+
+
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_file_of_a_process_that_dies_before_its_open_is_partial(start_store, tmp_path, is_killed):
     store = start_store()

@@ -33,7 +33,7 @@ struct AnnouncedCall {
 /// effect.
 inline constexpr unsigned kAnnounceCallCommand = _IOW('M', 0xd2, AnnouncedCall);
 
-/// Opens a directory for such commands. Unlike other opens, it does not collect the times.
+/// Opens a directory for such commands. That needs no other node, and allows no listing.
 inline constexpr int kCommandDirectoryFlags = O_DIRECTORY | O_APPEND | O_ASYNC;
 
 /// The error of an announced create that has passed the kernel's checks, but that would keep other

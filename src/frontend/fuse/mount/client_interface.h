@@ -21,7 +21,8 @@ inline constexpr unsigned kLockDirectoryCommand = _IO('M', 0xf2);
 /// Fails with the EIO that the kernel has replaced with the short count of a read, if there is one.
 inline constexpr unsigned kTakeReadErrorCommand = _IO('M', 0xf4);
 
-/// Makes all later writes on the node use the kernel, which raises their inotify events.
+/// Makes all later writes, creates and unlinks on the node use the kernel, which raises their
+/// inotify events.
 inline constexpr unsigned kAnnounceWatchCommand = _IO('M', 0xd0);
 
 /// Returns once no write that was submitted through shared memory can take effect any more.

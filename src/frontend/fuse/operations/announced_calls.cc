@@ -8,7 +8,16 @@ namespace {
 constexpr Duration kMinDeferralGain = 1ms;
 constexpr int kDurationWeightDivisor = 8;
 
+uint64_t hash_announced_name(const EntryName& name) {
+  return absl::HashOf(name.directory, name.name);
+}
+
 }  // namespace
+
+bool AnnouncedCalls::needs_exact_events(const EntryName& name) const {
+  const uint64_t hash = hash_announced_name(name);
+  return has_watcher_ || contended_names_[hash % contended_names_.size()] == hash;
+}
 
 void AnnouncedCalls::add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe) {
   calls_[thread] = {.handle = handle, .created_name = std::move(name), .is_probe = is_probe};
@@ -37,8 +46,10 @@ void AnnouncedCalls::remove_handle(uint64_t handle) {
 bool AnnouncedCalls::skips_lookup(pid_t thread, const EntryName& name) {
   if (calls_.empty()) return false;
   for (auto& [other, call] : calls_) {
-    if (other != thread && call.removal && call.removal->name == name)
-      call.removal->is_contended = true;
+    if (other == thread || !call.removal || call.removal->name != name) continue;
+    call.removal->is_contended = true;
+    const uint64_t hash = hash_announced_name(name);
+    contended_names_[hash % contended_names_.size()] = hash;
   }
   const auto call = calls_.find(thread);
   if (call == calls_.end() || call->second.created_name != name.name ||
@@ -63,7 +74,7 @@ auto AnnouncedCalls::find_removal(pid_t thread) const -> const Removal* {
 bool AnnouncedCalls::try_defer_create(pid_t thread, const DeferredCreate& create) {
   const auto own = calls_.find(thread);
   if (own == calls_.end() || !std::exchange(own->second.may_defer, false) ||
-      own->second.created_name != create.name.name) {
+      own->second.created_name != create.name.name || needs_exact_events(create.name)) {
     return false;
   }
   int other_count = 0;

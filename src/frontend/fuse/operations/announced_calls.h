@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include <absl/container/flat_hash_map.h>
@@ -46,6 +47,11 @@ class AnnouncedCalls {
     return !may_be_cached_ || may_be_cached_(name);
   }
 
+  /// A change outside the kernel's lock loses its inotify event if another thread uses the name
+  /// meanwhile. Returns whether that has happened to `name`, or a watcher is known.
+  bool needs_exact_events(const EntryName& name) const;
+  void record_watch() { has_watcher_ = true; }
+
   /// An announcement lasts at most as long as the directory `handle` through which it was made.
   void add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe);
   void add_removal(pid_t thread, uint64_t handle, Removal removal);
@@ -84,6 +90,8 @@ class AnnouncedCalls {
 
   void abandon_call(Call& call, bool has_process_ended);
 
+  bool has_watcher_ = false;
+  std::array<uint64_t, 256> contended_names_ = {};  ///< Hashes, in a direct-mapped table.
   AbandonHandler abandon_handler_;
   Duration mean_create_duration_ = 1ms;
   std::function<bool(const EntryName&)> may_be_cached_;

@@ -195,8 +195,9 @@ Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint6
 }
 
 Task<Status> NamespaceOperations::remove_ahead(Caller caller, uint64_t handle, EntryName name) {
-  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, name.directory, W_OK | X_OK));
   AnnouncedCalls& announced = resolver_.get_announced_calls();
+  if (announced.needs_exact_events(name)) co_return Error{EOPNOTSUPP};
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, name.directory, W_OK | X_OK));
   std::optional<Attributes> file;
   // Only an inode that the kernel has under this name can have a watch that awaits its removal.
   if (announced.may_be_cached(name)) {
@@ -270,12 +271,12 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
 
 Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory,
                                                             FileId parent, int flags) {
+  if ((flags & kCommandDirectoryFlags) == kCommandDirectoryFlags)
+    co_return OpenReply{next_stream_handle_++};
   // tar fails if the ctime moves while it reads a directory, so earlier changes must show now.
-  Task<Result<Attributes>> query = (flags & kCommandDirectoryFlags) == kCommandDirectoryFlags
-                                       ? file_system_.get_attributes_for_opening(directory)
-                                       : file_system_.collect_attributes(directory);
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await resolver_.use_pin_if_freed(caller, directory, std::move(query)));
+                      co_await resolver_.use_pin_if_freed(
+                          caller, directory, file_system_.collect_attributes(directory)));
   CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
   CO_ASSIGN_OR_RETURN(
       ClientCharge charge,
@@ -288,13 +289,14 @@ Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileI
 
 Task<Result<ListingReply>> NamespaceOperations::read_directory(uint64_t handle, uint64_t offset,
                                                                size_t max_size) {
+  if (!streams_.contains(handle)) co_return Error{EBADF};
   co_return translate_removed_directory(
       co_await streams_.at(handle).read_entries(offset, max_size));
 }
 
 Task<Status> NamespaceOperations::release_directory(uint64_t handle) {
-  resolver_.get_retained_attributes().remove_open_directory(streams_.at(handle).get_directory());
-  streams_.erase(handle);
+  if (const auto stream = streams_.extract(handle))
+    resolver_.get_retained_attributes().remove_open_directory(stream.mapped().get_directory());
   resolver_.get_announced_calls().remove_handle(handle);
   const auto lock_handle = lock_handles_.extract(handle);
   if (!lock_handle) co_return {};

@@ -59,6 +59,8 @@ class NamespaceOperations {
   /// Serves `kAnnounceCallCommand` for the directory stream `handle`.
   Task<Result<IoctlReply>> announce_call(Caller caller, uint64_t handle, AnnouncedCall call);
 
+  void record_watch() { resolver_.get_announced_calls().record_watch(); }
+
   /// Serves `kDeclareCheckpointCommand`.
   Task<Result<IoctlReply>> declare_checkpoint();
 

@@ -66,6 +66,7 @@ Task<Result<IoctlReply>> WriteGuard::cancel_writes(fuse_file_info info) {
 
 Task<Result<IoctlReply>> WriteGuard::announce_watch() {
   shared_writes_.disable_writes();
+  names_.record_watch();
   co_return IoctlReply();
 }
 
