@@ -21,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kMaxYieldDuration = 1ms;
 constexpr Duration kPollBackoff = 50ms;
 
+constinit SharedAllocationCache shared_allocation_cache;
+
 thread_local IoThread* current_thread = nullptr;
 thread_local bool has_new_request = false;
 
@@ -61,7 +63,7 @@ IoThread::IoThread(std::unique_ptr<Poller> poller, Duration poll_duration,
     : state_(std::make_unique<State>()) {
   state_->poller = std::move(poller);
   state_->thread = std::thread([=, this] {
-    AllocationCache cache(allocation_cache_bytes);
+    AllocationCache cache(allocation_cache_bytes, &shared_allocation_cache);
     run_loop(poll_duration);
   });
 }

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <cstdlib>
+#include <thread>
 
 #include <gtest/gtest.h>
 
@@ -32,6 +33,37 @@ TEST(AllocationCacheTest, StaysWithinItsCapacity) {
     cache.return_block(std::malloc(2000));
     ASSERT_LE(cache.get_cached_bytes(), kCapacityBytes);
   }
+}
+
+/// Frees `count` blocks of `size` bytes on a thread of its own.
+void free_on_other_thread(SharedAllocationCache& shared, size_t size, int count) {
+  std::jthread([&] {
+    AllocationCache cache(1 << 16, &shared);
+    for (int index = 0; index < count; ++index) cache.return_block(std::malloc(size));
+  }).join();
+}
+
+int count_hits(AllocationCache& cache, size_t size) {
+  int hit_count = 0;
+  for (; void* const block = cache.take_block(size); ++hit_count) std::free(block);
+  return hit_count;
+}
+
+TEST(AllocationCacheTest, ReusesTheBlocksThatAnotherThreadHasFreed) {
+  SharedAllocationCache shared;
+  AllocationCache cache(1 << 20, &shared);
+  free_on_other_thread(shared, 104, 1000);
+  EXPECT_GT(count_hits(cache, 104), 900);
+}
+
+TEST(AllocationCacheTest, BlocksThatNobodyTakesLeaveTheSharedCache) {
+  constexpr size_t kCapacityBytes = 1 << 16;
+  SharedAllocationCache shared;
+  AllocationCache cache(kCapacityBytes, &shared);
+  free_on_other_thread(shared, 1000, 1000);
+  EXPECT_LE(shared.get_cached_bytes(), 2 * kCapacityBytes);
+  free_on_other_thread(shared, 104, 1000);
+  EXPECT_GT(count_hits(cache, 104), 100);
 }
 
 }  // namespace

@@ -83,7 +83,7 @@ Task<int> PrivateThreads::run_operation(Operation operation) {
     const std::lock_guard lock(state_->mutex);
     state_->waiting_jobs.push_back(job);
   }
-  state_->changed.notify_one();
+  executor_.post_unlocked([state = state_] { state->changed.notify_one(); });
   co_await job->completed.wait();
   co_return job->code;
 }
