@@ -32,6 +32,18 @@ one connection for the process and one local request for the descriptor. Rank 0 
 
 A file for each process took 2.1 to 2.2 s in both settings, of which the creates were about 1.7 s. The relay limits the first three rows.
 
+## What remained
+
+At 8 ms, 22 writes need 0.37 s. A store's first file took 1.0 to 1.2 s and later ones 0.6 to 0.8 s; that difference was not traced.
+
+**A wrong guess:** after each `fsync` the node's next writes wait for a new announcement. Omitting it while another write is
+unsynced changed nothing (1.0, 1.1, 1.0 s before; 1.2, 1.0, 1.0 s after), and was not committed.
+
+**Opens with `O_RDWR`** stalled a node for about 1 s in 3 of 6 runs. That looked like the timeout of a forced reply, but a log showed
+none. Each open found the kernel's size above its own attributes, because earlier ranks were already writing, and asked the primary
+under the update lock, for which the writes waited. Opens that are queued for that lock now share one request: 0.8 to 1.0 s in 6 of 6
+runs, against 0.7 to 1.6 s.
+
 ## A shared log
 
 Each process opens a log, appends 80 bytes and closes it. Appends take turns, so the closes arrived one at a time, and each got a

@@ -143,6 +143,25 @@ TEST(MountUpdatesTest, ClosesOfQueuedAppendsShareTheirRounds) {
     EXPECT_LE(count_calls_of_shared_log(node_count), 3 * node_count);
 }
 
+TEST(MountUpdatesTest, RevalidationsBesideALocalExtensionShareTheirRequests) {
+  constexpr size_t kOpenCount = 64;
+  MappedFile mapped;
+  TestMount& mapper = mapped.mapper;
+  const TestClient client = mapped.cluster.get_client(kSpare);
+  const Attributes attributes =
+      *mapper.node.run_task(mapper.node.get_file_system().get_attributes(mapped.file.id));
+  client.write_file(mapper.file.handle, attributes.size, "x").get();
+  mapper.kernel.size = attributes.size + 1;
+  mapped.cluster.take_requests();
+  std::vector<Future<Empty>> revalidations;
+  revalidations.reserve(kOpenCount);
+  for (size_t index = 0; index < kOpenCount; ++index)
+    revalidations.push_back(client.start_task(mapper.cache.revalidate_file(attributes)));
+  for (const Future<Empty>& revalidation : revalidations) revalidation.get();
+  EXPECT_LE(count_requests<GetInode>(mapped.cluster.take_requests()), 2);
+  EXPECT_EQ(mapper.kernel.size, attributes.size + 1);
+}
+
 TEST(MountUpdatesTest, PagesOfAFileThatNobodySyncsAreNotAnnounced) {
   MappedFile mapped;
   mapped.cluster.take_requests();

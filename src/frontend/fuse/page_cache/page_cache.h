@@ -241,6 +241,7 @@ class PageCache {
     uint64_t remote_resize_count = 0;       ///< See `get_remote_resize_count`.
     uint64_t open_serial = 0;               ///< Identifies the last `add_file`.
     uint64_t outdated_serial = 0;           ///< Identifies the last `mark_outdated`.
+    uint64_t verified_size_serial = 0;  ///< Precedes the last proof that the size is not too large.
     std::unique_ptr<CreditPool> update_mutex;
     std::shared_ptr<InodeLockHold> inode_lock;  ///< See `load_size`.
 
@@ -302,7 +303,9 @@ class PageCache {
   Task<> hold_inode_lock(FileId file, std::shared_ptr<InodeLockHold> hold);
   Task<> lower_kernel_size(FilePointer cached, uint64_t max_size);
   Task<Result<bool>> try_update(CachedFile& cached, Attributes attributes);
-  Task<Result<bool>> try_update_size(CachedFile& cached, Attributes attributes);
+  Task<Result<Attributes>> fetch_latest_attributes(Attributes& attributes, uint64_t kernel_size);
+  Task<Result<bool>> try_update_size(CachedFile& cached, Attributes attributes,
+                                     uint64_t call_serial);
   Task<Result<uint64_t>> drop_padding(CachedFile& cached, uint64_t kernel_size);
   Task<Status> drop_stale_pages(CachedFile& cached, FileRange range, bool is_damaged = false);
   Task<Result<KernelAttributes>> get_kernel_attributes(CachedFile& cached);

@@ -349,6 +349,7 @@ Task<Status> PageCache::apply_external_write(FileRange range) {
 
 /// Returns false if the kernel's size is still wrong.
 Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attributes) {
+  const uint64_t call_serial = ++serial_;
   const Credit lock = co_await cached.lock_updates();
   if (!cached.needs_update(attributes)) co_return true;
   cached.is_quiescent = false;
@@ -361,7 +362,7 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
       cached.validated = attributes;
     }
   }
-  const Result<bool> is_updated = co_await try_update_size(cached, attributes);
+  const Result<bool> is_updated = co_await try_update_size(cached, attributes, call_serial);
   if (cached.outdated_serial != outdated_serial || cached.forced_reply ||
       cached.has_overdue_reply) {
     cached.is_quiescent = false;
@@ -369,9 +370,25 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
   co_return cached.handles.empty() ? true : is_updated;
 }
 
-/// Returns whether the kernel has a size that the file has had since the time of `attributes`.
-Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes attributes) {
+/// Also updates the link count of `attributes`, and all of them after a truncate.
+Task<Result<Attributes>> PageCache::fetch_latest_attributes(Attributes& attributes,
+                                                            uint64_t kernel_size) {
+  CO_ASSIGN_OR_RETURN(Attributes latest, co_await file_system_.get_attributes(attributes.id));
+  if (latest.size < kernel_size) {
+    CO_ASSIGN_OR_RETURN(latest, co_await file_system_.measure_attributes(attributes.id));
+  }
+  if (latest.truncate_count != attributes.truncate_count) attributes = latest;
+  attributes.link_count = latest.link_count;
+  latest.size = std::max(latest.size, attributes.size);
+  co_return latest;
+}
+
+/// Returns whether the kernel has a size that the file has had since the time of `attributes`,
+/// which precedes `call_serial`.
+Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes attributes,
+                                              uint64_t call_serial) {
   const FileId file = attributes.id;
+  const uint64_t measurement_serial = ++serial_;
   const auto is_current = [&](const KernelAttributes& kernel, uint64_t max_size) {
     if (cached.needs_link_count && kernel.link_count < attributes.link_count) return false;
     cached.is_quiescent = !cached.validated.has_writer && kernel.size == cached.validated.size &&
@@ -392,26 +409,23 @@ Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes att
       co_return true;
   }
   const uint64_t old_size = old_kernel ? old_kernel->size : 0;
-  const auto fetch_latest = [&]() -> Task<Result<Attributes>> {
-    CO_ASSIGN_OR_RETURN(Attributes latest, co_await file_system_.get_attributes(file));
-    if (latest.size < old_size) {
-      CO_ASSIGN_OR_RETURN(latest, co_await file_system_.measure_attributes(file));
-    }
-    if (latest.truncate_count != attributes.truncate_count) attributes = latest;
-    attributes.link_count = latest.link_count;
-    latest.size = std::max(latest.size, attributes.size);
-    co_return latest;
-  };
   if (attributes.size < old_size) {
-    CO_ASSIGN_OR_RETURN(const Attributes latest, co_await fetch_latest());
-    if (is_current(*old_kernel, latest.size)) co_return true;
+    // The calls that wait for the lock while this node extends the file share one request.
+    if (cached.verified_size_serial > call_serial && is_current(*old_kernel, old_size))
+      co_return true;
+    CO_ASSIGN_OR_RETURN(const Attributes latest,
+                        co_await fetch_latest_attributes(attributes, old_size));
+    if (is_current(*old_kernel, latest.size)) {
+      cached.verified_size_serial = measurement_serial;
+      co_return true;
+    }
   }
   cached.is_quiescent = false;
   CO_RETURN_IF_ERROR(co_await drop_padding(cached, old_size));
 
   Result<Attributes> loaded = Error{EAGAIN};
   const auto fetch_attributes = [&]() -> Task<Result<Attributes>> {
-    loaded = co_await fetch_latest();
+    loaded = co_await fetch_latest_attributes(attributes, old_size);
     if (!loaded) co_return loaded;
     // A READ since `drop_padding` may have padded a page again. The size must neither expose that
     // padding, nor undo a `write` that has extended the file since `old_size` was measured.
