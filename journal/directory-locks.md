@@ -68,3 +68,16 @@ Four daemons, 256 processes, one directory, files of 3,901 bytes; seconds, one r
 
 Batching the mutations for one peer was not built. The 64 calls that a node now has in flight spread over 256 peers, so a batch would almost
 always hold one, and frames that do meet on a connection already share a system call.
+
+## Lookups were serial too
+
+With a round trip of 2 ms, 64 processes of a node read one small file each in 150 ms: one round trip after another. The mounts asked libfuse for
+`FUSE_CAP_PARALLEL_DIROPS`, and every design since had assumed it. But libfuse 3.14 does not copy that bit into its reply to INIT, as `strace`
+showed, so the kernel sent one LOOKUP or READDIR of a directory at a time. Both mounts now add the bit themselves.
+
+The same store, 4 files a process of another node, seconds in three alternating runs at a load average of 100:
+
+| | Before | After |
+|---|---|---|
+| `stat` | 0.66, 0.71, 0.79 | 0.13, 0.11, 0.25 |
+| Open, read, close | 0.84, 0.78, 0.92 | 0.29, 0.16, 0.50 |

@@ -28,9 +28,6 @@ constexpr uint32_t kDirectMappingsFlag = 1 << (36 - 32);
 /// The part of `front_end_bytes`, as a divisor, that holds the records of directories.
 constexpr uint64_t kNodeMemoryDivisor = 12;
 
-/// Whether the next reply of this thread is to an INIT that offered `kDirectMappingsFlag`.
-thread_local bool should_accept_direct_mappings = false;
-
 bool offers_direct_mappings(std::span<const std::byte> message) {
   const auto init = parse_message<fuse_init_in>(message);
   return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0;
@@ -64,14 +61,6 @@ bool should_use_direct_reads() {
   const char* value = std::getenv("MAYFLY_FUSE_DIRECT_READS");
   return value != nullptr && *value != '\0' ? std::string_view(value) == "1"
                                             : can_inspect_callers();
-}
-
-ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher*/) {
-  if (std::exchange(should_accept_direct_mappings, false) && part_count == 2 &&
-      parts[1].iov_len == sizeof(fuse_init_out)) {
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectMappingsFlag;
-  }
-  return ::writev(device, parts, part_count);
 }
 
 class SessionServer final : public FuseServer {
@@ -132,7 +121,7 @@ class SessionServer final : public FuseServer {
         [this](FileId file) { return read_mount_ && read_mount_->find_handle(file); });
     page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));
     ASSIGN_OR_RETURN(session_, create_session(std::move(descriptors.main.device),
-                                              make_fuse_callbacks(), &dispatcher_, write_reply));
+                                              make_fuse_callbacks(), &dispatcher_));
     RETURN_IF_ERROR(channel_.start_reading());
     RETURN_IF_ERROR(private_files_.start_threads(directory));
     files_.set_mount_device(private_files_.get_mount_device());
@@ -189,11 +178,9 @@ class SessionServer final : public FuseServer {
     if (notifier_.process_message(message) || private_files_.process_message(message) ||
         reopened_files_.process_message(message) || id_directory_.process_message(message))
       return;
-    if (offers_direct_mappings(message)) {
-      if (should_use_direct_reads()) files_.enable_direct_reads();
-      should_accept_direct_mappings = true;
-    }
-    process_request(*session_, message);
+    const bool has_direct_mappings = offers_direct_mappings(message);
+    if (has_direct_mappings && should_use_direct_reads()) files_.enable_direct_reads();
+    process_request(*session_, message, has_direct_mappings ? kDirectMappingsFlag : 0);
   }
 
   FuseSession session_;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "frontend/fuse/mount/message.h"
 #include "fs/api/file_system.h"
 
 namespace mayfly {
@@ -11,14 +12,25 @@ namespace {
 /// wait for a failed node would hold up the rest.
 constexpr unsigned kMaxBackgroundRequests = 256;
 
+/// Is set while this thread serves INIT.
+thread_local std::optional<uint32_t> added_init_flags2;
+
+ssize_t write_session_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
+  if (added_init_flags2 && part_count == 2 && parts[1].iov_len == sizeof(fuse_init_out)) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    // libfuse 3.14 accepts FUSE_CAP_PARALLEL_DIROPS but omits this flag. Without it the kernel
+    // sends one LOOKUP or READDIR of a directory at a time.
+    reply.flags |= FUSE_PARALLEL_DIROPS;
+    reply.flags2 |= *added_init_flags2;
+  }
+  return ::writev(device, parts, part_count);
+}
+
 }  // namespace
 
 Result<FuseSession> create_session(FileDescriptor device, const fuse_lowlevel_ops& callbacks,
-                                   void* user_data, ReplyWriter write_reply) {
-  const ReplyWriter write_parts = [](int descriptor, iovec* parts, int part_count, void*) {
-    return ::writev(descriptor, parts, part_count);
-  };
-  const fuse_custom_io io = {.writev = write_reply != nullptr ? write_reply : write_parts,
+                                   void* user_data) {
+  const fuse_custom_io io = {.writev = write_session_reply,
                              .read = [](int descriptor, void* buffer, size_t size, void*) {
                                return ::read(descriptor, buffer, size);
                              }};
@@ -32,9 +44,11 @@ Result<FuseSession> create_session(FileDescriptor device, const fuse_lowlevel_op
   return session;
 }
 
-void process_request(fuse_session& session, std::span<std::byte> message) {
+void process_request(fuse_session& session, std::span<std::byte> message, uint32_t init_flags2) {
+  if (parse_message<Empty>(message).header.opcode == FUSE_INIT) added_init_flags2 = init_flags2;
   const fuse_buf buffer = {.size = message.size(), .mem = message.data()};
   ::fuse_session_process_buf(&session, &buffer);
+  added_init_flags2.reset();
 }
 
 void limit_requests(fuse_conn_info& connection) {

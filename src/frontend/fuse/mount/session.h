@@ -22,14 +22,13 @@ struct SessionDestroyer {
 };
 using FuseSession = std::unique_ptr<fuse_session, SessionDestroyer>;
 
-using ReplyWriter = ssize_t (*)(int device, iovec* parts, int part_count, void* user_data);
-
-/// The session closes `device`. Without `write_reply` it uses `writev`.
+/// The session closes `device`.
 Result<FuseSession> create_session(FileDescriptor device, const fuse_lowlevel_ops& callbacks,
-                                   void* user_data, ReplyWriter write_reply = nullptr);
+                                   void* user_data);
 
 /// Calls the callback for `message`.
-void process_request(fuse_session& session, std::span<std::byte> message);
+/// The reply to an INIT also gets `init_flags2`, which libfuse need not know.
+void process_request(fuse_session& session, std::span<std::byte> message, uint32_t init_flags2 = 0);
 
 /// Limits the size of requests to what a `FuseChannel` reads, and the number of background ones.
 void limit_requests(fuse_conn_info& connection);
