@@ -32,6 +32,13 @@ one connection for the process and one local request for the descriptor. Rank 0 
 
 A file for each process took 2.1 to 2.2 s in both settings, of which the creates were about 1.7 s. The relay limits the first three rows.
 
+`mayfly-bench run` with those 256 processes at 2 ms, in three alternating runs of commit 1dbfb76b and 5a1c083e, which has other changes too:
+
+| Seconds | Before | After |
+|---|---|---|
+| `write-shared-checkpoint` | 8.0, 7.1, 8.0 | 1.1, 2.1, 1.2 |
+| `write-checkpoints`, the same bytes in a file for each process | 1.4, 1.6, 1.3 | 1.1, 1.3, 0.8 |
+
 ## What remained
 
 At 8 ms, 22 writes need 0.37 s. A store's first file took 1.0 to 1.2 s and later ones 0.6 to 0.8 s; that difference was not traced.
