@@ -848,6 +848,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The main job on 256 machines](main-job-on-256-machines.md)
 - [Many waiters for one lock](lock-queues.md)
 - [Locks and unlinked files of a silent node](lock-revocation.md)
+- [Mapped slabs](mapping-readahead.md)
 - [Membership](membership.md)
 - [Keeping resident memory under `--memory`](memory-budget.md)
 - [Metadata protocol: holders, rename and locks](metadata-protocol.md)
@@ -878,6 +879,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Checking the promises on real daemons](promise-check.md)
 - [What the faster read and write paths gained, step by step](read-and-write-path-gains.md)
 - [Which failed reads the simulator accepts](read-error-allowance.md)
+- [Names of predicted files on the read mount](read-mount-name-prefetch.md)
 - [The library's opens on the read mount](read-mount-opens.md)
 - [The read mount](read-mount.md)
 - [A first open and read in one round trip](reader-grants.md)

@@ -59,6 +59,7 @@ class Connection {
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }
   const ReadMountLink& get_read_mount() const { return read_mount_; }
+  ipc::MappedFileTable& get_mapped_files() { return header_.mapped_files; }
   bool has_shared_pages() const { return header_.shared_page_bytes > 0; }
   size_t get_buffer_size() const { return buffer_.size(); }
 

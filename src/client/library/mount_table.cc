@@ -14,6 +14,8 @@ constexpr Duration kReconnectDelay = 1s;
 /// Connects at the first use. It is never destroyed, since threads can outlive static destructors.
 class LazyConnection {
  public:
+  bool is_connected() const { return connection_ != nullptr; }
+
   Connection* get_connection(std::string_view socket_name) {
     if (connection_ != nullptr) return connection_;
     std::optional<CallScope> scope;
@@ -144,6 +146,10 @@ const char* get_mount_point(dev_t device) {
 
 MountUsage read_mount_usage(int descriptor, const MountEntry& mount) {
   return mount_list.read_usage(descriptor, mount);
+}
+
+bool is_connected(const MountEntry& mount) {
+  return connections[&mount - mount_list.get_entries().data()].is_connected();
 }
 
 Connection* connect_to_mount(const MountEntry& mount) {

@@ -33,6 +33,9 @@ const char* get_mount_point(dev_t device);
 /// Reads the mount table `descriptor` from its file offset. Not thread-safe.
 MountUsage read_mount_usage(int descriptor, const MountEntry& mount);
 
+/// Needs no `CallScope`.
+bool is_connected(const MountEntry& mount);
+
 /// These return the connection to a mount's daemon, or null. `CallScope::is_available()` must hold,
 /// or the caller must have a scope.
 Connection* connect_to_mount(const MountEntry& mount);

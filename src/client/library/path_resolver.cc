@@ -18,6 +18,8 @@ using ipc::ResolvePurpose;
 /// A process leaves this many paths of a store to the kernel. That takes about as long as
 /// connecting, and keeps shells and small tools from occupying a session.
 constinit WarmUp warm_up(32);
+/// A process that has a session for its reads or writes leaves only this many.
+constinit WarmUp connected_warm_up(4);
 
 /// Where a walk stands.
 struct Position {
@@ -104,7 +106,11 @@ std::optional<ResolvedFile> resolve_store_path(int directory, std::string_view p
   ResolvedFile file = {
       .owner = {start.stx_uid, start.stx_gid},
       .mount = find_mount_of_device(makedev(start.stx_dev_major, start.stx_dev_minor))};
-  if (file.mount == nullptr || !warm_up.admit_call() || !CallScope::is_available()) return {};
+  if (file.mount == nullptr ||
+      !warm_up.admit_call(is_connected(*file.mount) && connected_warm_up.admit_call()) ||
+      !CallScope::is_available()) {
+    return {};
+  }
   file.connection = connect_to_mount(*file.mount);
   if (file.connection == nullptr || !is_plain_mount(*file.mount, start) ||
       !walk_path({decode_inode_number(start.stx_ino), path}, purpose, file) ||
@@ -155,7 +161,10 @@ std::optional<MountedFile> open_on_read_mount(const ResolvedFile& file, int flag
       .is_on_read_mount = true};
 }
 
-void restart_path_count() { warm_up.reset_count(); }
+void restart_path_count() {
+  warm_up.reset_count();
+  connected_warm_up.reset_count();
+}
 
 std::string_view read_path_argument(const char* path) {
   if (!has_mounts() || !is_memory_readable(path, 1)) return {};

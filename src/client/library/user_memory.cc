@@ -9,9 +9,16 @@
 #include <bit>
 #include <cerrno>
 #include <cstdint>
+#include <utility>
 
 namespace mayfly::client {
 namespace {
+
+constexpr size_t kMinPageSize = 4096;
+
+size_t get_page_offset(const void* address) {
+  return std::bit_cast<uintptr_t>(address) % kMinPageSize;
+}
 
 /// Replaces `advice` before Linux 5.14. Both futex operations access a word without changing it.
 bool probe_pages(uintptr_t begin, size_t length, int advice) {
@@ -49,11 +56,29 @@ bool populate_pages(const void* address, size_t length, int advice) {
 }  // namespace
 
 bool is_memory_readable(const void* address, size_t length) {
+  if (length > 0 && address != nullptr && length <= kMinPageSize - get_page_offset(address)) {
+    // This call reads the set before it refuses the operation, in a quarter of the time.
+    constexpr long kInvalidOperation = -1;
+    const uintptr_t set = std::bit_cast<uintptr_t>(address) & ~uintptr_t{7};
+    const int saved_errno = errno;
+    ::syscall(SYS_rt_sigprocmask, kInvalidOperation, set, nullptr, sizeof(uint64_t));
+    return std::exchange(errno, saved_errno) != EFAULT && set != 0;
+  }
   return populate_pages(address, length, MADV_POPULATE_READ);
 }
 
 bool is_memory_writable(void* address, size_t length) {
   return populate_pages(address, length, MADV_POPULATE_WRITE);
+}
+
+bool try_overwrite_memory(void* address, size_t length) {
+  if (address == nullptr) return false;
+  const int saved_errno = errno;
+  // It stores an `unsigned` at each of two addresses.
+  const long result =
+      ::syscall(SYS_getcpu, address, std::bit_cast<uintptr_t>(address) + length - sizeof(unsigned));
+  errno = saved_errno;
+  return result == 0;
 }
 
 }  // namespace mayfly::client

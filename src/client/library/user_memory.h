@@ -11,4 +11,7 @@ namespace mayfly::client {
 bool is_memory_readable(const void* address, size_t length);
 bool is_memory_writable(void* address, size_t length);
 
+/// As `is_memory_writable`, but faster, for an output of 4 to 4,096 bytes. It changes some of them.
+bool try_overwrite_memory(void* address, size_t length);
+
 }  // namespace mayfly::client

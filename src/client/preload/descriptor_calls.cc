@@ -15,7 +15,6 @@
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
 #include "client/preload/mapping_calls.h"
-#include "client/preload/mapping_writebacks.h"
 #include "client/preload/read_mount_opens.h"
 #include "client/preload/revalidation.h"
 #include "client/preload/watch_calls.h"
@@ -174,7 +173,7 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       return map_with_system_call({std::bit_cast<void*>(values[0]), static_cast<size_t>(values[1]),
                                    get_integer(2), get_integer(3), get_integer(4), values[5]});
     case SYS_munmap:
-      write_back_mappings(std::bit_cast<void*>(values[0]), values[1]);
+      prepare_unmapping(std::bit_cast<void*>(values[0]), values[1]);
       break;
     case SYS_io_submit:
       if (!revalidate_for_reads(get_integer(1), std::bit_cast<iocb**>(values[2]))) return -1;

@@ -16,6 +16,8 @@
 #include "client/library/mount_table.h"
 #include "client/preload/descriptor_moves.h"
 #include "client/preload/interpose.h"
+#include "client/preload/mapping_readahead.h"
+#include "client/preload/mapping_reports.h"
 #include "client/preload/mapping_writebacks.h"
 #include "client/preload/read_mount_opens.h"
 #include "client/preload/reopen.h"
@@ -68,6 +70,7 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
     errno = kProbeError;
     return MAP_FAILED;
   }
+  if ((request.flags & MAP_FIXED) != 0) withdraw_mapping_reports(request.address, request.length);
   if ((request.flags & MAP_ANONYMOUS) != 0 || descriptor < 0) return map_descriptor(descriptor);
   const std::optional<client::InodeIdentity> file = client::identify_store_file(descriptor);
   if (!file || file->type != S_IFREG) {
@@ -78,10 +81,12 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
                : result;
   }
   void* const result = map_cached_descriptor(descriptor, map_descriptor);
-  if (result != MAP_FAILED && (request.protection & PROT_WRITE) != 0 &&
-      (request.flags & MAP_SHARED) != 0) {
+  if (result == MAP_FAILED) return result;
+  start_mapping_readahead(result, request.length, request.offset);
+  if ((request.protection & PROT_WRITE) != 0 && (request.flags & MAP_SHARED) != 0) {
     record_shared_mapping(result, request.length);
     track_writable_mapping(result, request.length, *file);
+    report_writable_mapping(result, request.length, *file);
   }
   return result;
 }
@@ -106,6 +111,12 @@ bool is_mmap_intercepted() {
   return is_confirmed;
 }
 
+void prepare_unmapping(const void* address, size_t length) {
+  record_mapping_usage(address, length);
+  withdraw_mapping_reports(address, length);
+  write_back_mappings(address, length);
+}
+
 long map_with_system_call(const MappingRequest& request) {
   return std::bit_cast<long>(create_mapping(request, [&](long descriptor) {
     return std::bit_cast<void*>(libc_syscall(SYS_mmap, request.address, request.length,
@@ -125,6 +136,7 @@ MAYFLY_ALIAS(mmap64, mmap);
 // The last parameter is optional, and libc reads it only for the flags that need it.
 MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length, int flags,
                  void* new_address) {
+  withdraw_mapping_reports(address, length);
   void* const result = next_mremap(address, length, new_length, flags, new_address);
   if (result != MAP_FAILED && may_overlap_shared_mapping(address, 1)) {
     record_shared_mapping(result, new_length);
@@ -134,7 +146,7 @@ MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length,
 }
 
 MAYFLY_INTERPOSE(int, munmap, void* address, size_t length) {
-  write_back_mappings(address, length);
+  prepare_unmapping(address, length);
   return next_munmap(address, length);
 }
 

@@ -18,6 +18,9 @@ struct MappingRequest {
 /// tcmalloc does. It keeps errno.
 bool is_mmap_intercepted();
 
+/// Precedes a `munmap`. It keeps errno.
+void prepare_unmapping(const void* address, size_t length);
+
 /// Serves `syscall(SYS_mmap, ...)`, with which UCX replaces libc's function.
 long map_with_system_call(const MappingRequest& request);
 

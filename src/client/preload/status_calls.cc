@@ -83,7 +83,7 @@ void correct_device(struct statx& status) {
 /// Fills `output` from `file`, or returns `forward()`.
 int return_status(const std::optional<ResolvedFile>& file, auto* output, auto forward) {
   if (file && file->error != 0) return fail_with(file->error);
-  if (!file || !client::is_memory_writable(output, sizeof(*output))) {
+  if (!file || !client::try_overwrite_memory(output, sizeof(*output))) {
     const int result = forward();
     if (result == 0) correct_device(*output);
     return result;

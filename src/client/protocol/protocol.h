@@ -23,6 +23,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "frontend/fuse/mount/mapped_file_table.h"
 #include "fs/prefetch/access_log.h"
 
 namespace mayfly::ipc {
@@ -156,6 +157,7 @@ struct alignas(4 * kKiB) SessionHeader {
   uint32_t shared_page_bytes;            ///< The offset of the `BlockTable` in the block region.
   std::array<Slot, kSlotCount> slots;
   AccessLog access_log;
+  MappedFileTable mapped_files;
 };
 
 static_assert(sizeof(SessionHeader) == 4 * kKiB);

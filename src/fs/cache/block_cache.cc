@@ -14,6 +14,7 @@ constexpr Duration kReadaheadRetention = 200ms;
 constexpr Duration kLoanCheckInterval = 1s;
 /// Releasing this much memory occupies a thread for a few milliseconds.
 constexpr uint64_t kReleaseStepBytes = 16 * kMiB;
+constexpr uint64_t kPopulationStepBytes = 512 * kKiB;
 /// The part of the table, as a divisor, that one run of small reads may fetch ahead.
 constexpr uint64_t kSmallReadaheadDivisor = 4;
 
@@ -215,6 +216,20 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
     co_await insert_ranges(reader.file, {&range, 1}, is_repeated);
   }
   co_return end;
+}
+
+Task<> BlockCache::populate_table() {
+  const std::span<std::byte> memory = table_.get_block_memory();
+  bool is_supported = true;  // From Linux 5.14.
+  for (uint64_t offset = 0; offset < memory.size() && is_supported && !is_table_suspended_;
+       offset += kPopulationStepBytes) {
+    const uint64_t size = std::min(kPopulationStepBytes, memory.size() - offset);
+    ++insertion_count_;
+    co_await RunUnlocked(
+        [&] { is_supported = madvise(&memory[offset], size, MADV_POPULATE_WRITE) == 0; },
+        /*is_bulk=*/true);
+    --insertion_count_;
+  }
 }
 
 Task<uint64_t> BlockCache::suspend_table() {

@@ -31,6 +31,9 @@ class BlockCache {
   Task<Result<BlockList>> read_range(Client& client, FileState& file, uint64_t begin, uint64_t end,
                                      RequestScope scope);
 
+  /// Makes the table's pages resident, so that no insertion waits for its four page faults.
+  Task<> populate_table();
+
   /// Empties the table and keeps it empty. Returns the bytes that the kernel has taken back.
   Task<uint64_t> suspend_table();
   void resume_table() { is_table_suspended_ = false; }

@@ -42,6 +42,8 @@ class BlockTable {
 
   size_t get_capacity() const { return set_count_ * kWayCount; }
 
+  std::span<std::byte> get_block_memory() const { return {data_, get_capacity() * kBlockSize}; }
+
   bool contains(const BlockKey& key) const { return find_slot(key) != nullptr; }
 
   /// Fills `output` from file offset `offset` up to the first missing block, and returns the number
@@ -88,7 +90,7 @@ class BlockTable {
       slot.priority = 0;
       ++slot.sequence;
     }
-    return {data_, get_capacity() * kBlockSize};
+    return get_block_memory();
   }
 
  private:

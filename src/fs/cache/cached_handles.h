@@ -11,6 +11,9 @@ class CachedHandles {
  public:
   virtual ~CachedHandles() = default;
 
+  /// Starts to open `version` of `file`, which a client is predicted to open.
+  virtual void prepare_open(FileId file, uint64_t version) = 0;
+
   /// Closes the unused handles of `file`, unless that takes more than a few milliseconds.
   virtual Task<> close_idle_handles(FileId file) = 0;
 

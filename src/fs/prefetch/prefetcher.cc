@@ -41,6 +41,8 @@ Prefetcher::Prefetcher(Client& client)
       predictor_(is_enabled_ ? compute_window_bytes(client.node.budget) : WindowBytes()) {}
 
 void Prefetcher::add_log(int process_id, AccessLog& log) {
+  if (is_enabled_ && !std::exchange(has_populated_table_, true))
+    client_.node.executor.spawn(client_.blocks.populate_table());
   logs_[process_id] = {&log};
   set_wake_index(process_id, false);
 }
@@ -122,21 +124,31 @@ bool Prefetcher::predict_reads(int process_id, const FileState& file, ByteRange 
   if (has_fetched)
     client_.node.executor.spawn(list_directory(*output.listed_directory, output.small_file_limit));
   for (Prediction& prediction : output.predictions)
-    has_fetched |= start_prefetch(std::move(prediction));
+    has_fetched |= start_prefetch(std::move(prediction), logs_.contains(process_id));
   return has_fetched;
 }
 
-bool Prefetcher::start_prefetch(Prediction prediction) {
+bool Prefetcher::start_prefetch(Prediction prediction, bool is_for_client) {
   const FileRef file = find_predicted_file(prediction);
   if (file && BlockCache::is_cacheable(client_, *file) &&
       !pending_lookups_.contains(prediction.key)) {
-    return client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed,
-                                          make_scope());
+    return prefetch_file(*file, prediction, is_for_client, make_scope());
   }
   if (task_count_ > client_.node.budget.block_cache_bytes / kTableBytesPerTask) return false;
   ++task_count_;
-  client_.node.executor.spawn(look_up_prediction(std::move(prediction)));
+  client_.node.executor.spawn(look_up_prediction(std::move(prediction), is_for_client));
   return true;
+}
+
+/// `file` is cacheable. A prediction `is_for_client` if its process has a session.
+bool Prefetcher::prefetch_file(const FileState& file, const Prediction& prediction,
+                               bool is_for_client, RequestScope scope) {
+  CachedHandles* const handles = client_.cache.get_cached_handles();
+  const Attributes& attributes = file.inode.attributes;
+  if (is_for_client && handles != nullptr && attributes.size > 0)
+    handles->prepare_open(attributes.id, attributes.version);
+  return client_.blocks.prefetch_ranges(client_, file, prediction.ranges, prediction.is_streamed,
+                                        scope);
 }
 
 void Prefetcher::set_wake_index(int process_id, bool has_fetched) {
@@ -155,7 +167,7 @@ FileRef Prefetcher::find_predicted_file(const Prediction& prediction) {
                                      : client_.cache.get_file(prediction.file);
 }
 
-Task<> Prefetcher::look_up_prediction(Prediction prediction) {
+Task<> Prefetcher::look_up_prediction(Prediction prediction, bool is_for_client) {
   const RequestScope scope = make_scope();
   FileRef file;
   if (const auto other = pending_lookups_.find(prediction.key); other != pending_lookups_.end()) {
@@ -177,8 +189,7 @@ Task<> Prefetcher::look_up_prediction(Prediction prediction) {
     if (file->inode.attributes.is_importing)
       std::ignore = co_await demand_ranges(client_, *file, prediction.ranges, scope);
     if (BlockCache::is_cacheable(client_, *file))
-      client_.blocks.prefetch_ranges(client_, *file, prediction.ranges, prediction.is_streamed,
-                                     scope);
+      prefetch_file(*file, prediction, is_for_client, scope);
   }
   --task_count_;
 }

@@ -48,11 +48,13 @@ class Prefetcher {
   /// These return whether they have started a request.
   bool record_logged_reads(int process_id);
   bool predict_reads(int process_id, const FileState& file, ByteRange range);
-  bool start_prefetch(Prediction prediction);
+  bool start_prefetch(Prediction prediction, bool is_for_client);
+  bool prefetch_file(const FileState& file, const Prediction& prediction, bool is_for_client,
+                     RequestScope scope);
 
   void set_wake_index(int process_id, bool has_fetched);
   FileRef find_predicted_file(const Prediction& prediction);
-  Task<> look_up_prediction(Prediction prediction);
+  Task<> look_up_prediction(Prediction prediction, bool is_for_client);
   Task<Result<FileRef>> fetch_with_lookup(const Prediction& prediction, RequestScope scope);
   Task<> list_directory(FileId directory, uint32_t small_file_limit);
   RequestScope make_scope() const;
@@ -63,6 +65,7 @@ class Prefetcher {
   absl::flat_hash_map<int, LogReader> logs_;
   absl::node_hash_map<uint64_t, PendingLookup> pending_lookups_;  ///< By `Prediction::key`.
   size_t task_count_ = 0;
+  bool has_populated_table_ = false;
 };
 
 }  // namespace mayfly

@@ -1,12 +1,16 @@
 """A scan of numbered files is predicted, and reads their current contents."""
 
+import os
 import subprocess
 import sys
+import time
 
 import pytest
 
 from preload import scan_program
 from preload.scan_program import FILE_COUNT, PAUSE_INDEX, get_name, make_contents
+from support.client import Client
+from support.preload import run_without_daemon
 from support.system import PRELOAD_PREFIX, wait_until
 
 MEMORY_OPTION = ("--memory", "1G")  # Nodes of up to 512 MiB do not prefetch.
@@ -55,3 +59,25 @@ def test_scan_of_an_overlapped_stage_in_reads_the_input(store, tmp_path):
     store.run_job(3, *MEMORY_OPTION, "--archive-bandwidth", "30MB/s", "--stage-in",
                   tmp_path / "input", "/input", "--", "sh", "-c",
                   f'{sys.executable} {scan_program.__file__} "$MAYFLY_ROOT/input" < /dev/null')
+
+
+def read_next_file(indexes):
+    index = next(indexes)
+    descriptor = os.open(f"scan/{get_name(index)}", os.O_RDONLY)
+    assert os.pread(descriptor, 4096, 0) == make_contents(index)[:4096]
+    os.close(descriptor)
+
+
+def scan_until_no_request_is_needed(daemon_pid):
+    indexes = iter(range(FILE_COUNT))
+    for _ in range(PAUSE_INDEX):
+        read_next_file(indexes)
+    time.sleep(1)  # The predictions arrive.
+    run_without_daemon(daemon_pid, read_next_file, indexes)
+
+
+def test_first_open_of_a_predicted_file_sends_no_request(start_store):
+    store = start_store(3, *MEMORY_OPTION)
+    write_files(store.mounts[1] / "scan")
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        client.call(scan_until_no_request_is_needed, store.get_node(0)["pid"])

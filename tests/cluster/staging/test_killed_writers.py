@@ -550,10 +550,10 @@ def test_file_whose_feeder_was_killed_is_partial(store, tmp_path):
                                        "-c", script, expected_code=None))
 
 
-def is_case_partial(store, tmp_path, name, number):
+def is_case_partial(store, tmp_path, name, number, *options):
     """COMMAND fails, so that a terminated writer also makes its file partial."""
     (tmp_path / "cases.py").write_text(CASES)
-    result = store.run_job(2, "--stage-out", "/", tmp_path / "archive", "--", "env",
+    result = store.run_job(2, *options, "--stage-out", "/", tmp_path / "archive", "--", "env",
                            f"KILL_SIGNAL={number.value}", "sh", "-c", '"$@" && exit 3', "sh",
                            sys.executable, tmp_path / "cases.py", name, expected_code=None)
     if result.returncode not in (3, 123) or "Traceback" in result.stderr:
@@ -563,10 +563,16 @@ def is_case_partial(store, tmp_path, name, number):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a child with its parent's mapping cannot be told from an idle one")
-@pytest.mark.parametrize("name, number", [("inherited_mapping", signal.SIGTERM),
-                                          ("second_mapping_of_child", signal.SIGKILL)])
-def test_killed_child_of_a_mapper_is_detected(store, tmp_path, name, number):
-    assert is_case_partial(store, tmp_path, name, number)
+@pytest.mark.parametrize("name, number, options", [
+    ("inherited_mapping", signal.SIGTERM, []),
+    ("second_mapping_of_child", signal.SIGKILL, ["--no-preload"])])
+def test_killed_child_of_a_mapper_is_detected(store, tmp_path, name, number, options):
+    assert is_case_partial(store, tmp_path, name, number, *options)
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="a pidfd lacks the exit status")
+def test_killed_child_whose_library_reports_its_mapping_is_detected(store, tmp_path):
+    assert is_case_partial(store, tmp_path, "second_mapping_of_child", signal.SIGKILL)
 
 
 @pytest.mark.parametrize("name", ["vfork", "fork", "reaped_fork", pytest.param(

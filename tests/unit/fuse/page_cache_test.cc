@@ -90,6 +90,21 @@ class PageCacheTest : public SimulatedStoreTest {
   PageCache cache{local.get_executor(), local_files, kernel, kernel, kMiB, {}, is_in_page_fault};
 };
 
+TEST_F(PageCacheTest, FileWithAWriterIsMeasuredAgainOnlyAfterAChangeOfItsSize) {
+  look_up_file();
+  const KernelFile file = open_file(/*is_read_write=*/true);
+  const size_t measurement_count = kernel.measurement_count;
+  revalidate_file();
+  EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, page_size)));
+  EXPECT_EQ(kernel.measurement_count, measurement_count);
+
+  // The kernel adopts a truncate's reply, and another node restores the old size.
+  kernel.size = truncate_locally(page_size);
+  truncate_remotely(full_size);
+  revalidate_file();
+  EXPECT_EQ(kernel.size, full_size);
+}
+
 TEST_F(PageCacheTest, OpenReturnsTheErrorOfALoadThatSendsNoRequest) {
   kernel.load_status = Error{ENOTCONN};
   const OpenedFile opened = *local.run_task(local_files.open_file(id, {}));

@@ -19,6 +19,37 @@ auto WriterProcesses::get_handles(FileId file) -> std::vector<Handle*> {
   return handles;
 }
 
+void WriterProcesses::add_mapped_files(pid_t process, const ipc::MappedFileTable& table) {
+  if (process != 0) sessions_[process] = {&table};
+}
+
+// After `execve`, the new session may precede the end of the old one.
+void WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) {
+  const auto found = sessions_.find(process);
+  if (found == sessions_.end() || found->second.mapped_files != &table) return;
+  if (found->second.mapper.use_count() == 1) mapper_probes_.erase(process);
+  sessions_.erase(found);
+}
+
+/// Returns false unless the session of `process` reports a mapping of the file of `handle`.
+Task<bool> WriterProcesses::try_add_reported_mapper(FileHandle handle, pid_t process) {
+  auto session = sessions_.find(process);
+  if (session == sessions_.end() ||
+      !session->second.mapped_files->contains(find_handle(handle)->file)) {
+    co_return false;
+  }
+  if (session->second.mapper) {
+    find_handle(handle)->mappers[process] = session->second.mapper;
+    co_return true;
+  }
+  const ipc::MappedFileTable* const table = session->second.mapped_files;
+  co_await add_mapper(handle, process);
+  session = sessions_.find(process);
+  if (session != sessions_.end() && session->second.mapped_files == table)
+    session->second.mapper = find_handle(handle)->mappers[process];
+  co_return true;
+}
+
 Task<> WriterProcesses::add_handle(KernelFile file, pid_t thread) {
   Handle handle{.file = file.id, .is_mappable = file.is_read_write};
   handle.opener = co_await probe_.get_process_id(thread);
@@ -137,6 +168,7 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   Flush flush = record_flush(*find_handle(handle), process, state);
   const bool is_running = state == ThreadState::kRunning;
   const bool may_keep_mapping = is_running && find_handle(handle)->is_mappable;
+  if (may_keep_mapping && co_await try_add_reported_mapper(handle, process)) co_return flush;
   if (!find_handle(handle)->has_opener_closed) {
     // The close is not the last, so only the caller's mappings matter.
     if (!may_keep_mapping || inspector_ == nullptr) co_return flush;

@@ -8,6 +8,7 @@
 #include "frontend/fuse/inspection/caller_inspector.h"
 #include "frontend/fuse/inspection/file_holders.h"
 #include "frontend/fuse/inspection/process_probe.h"
+#include "frontend/fuse/mount/mapped_file_table.h"
 #include "frontend/fuse/page_cache/mapped_pages.h"
 #include "fs/api/file_system.h"
 
@@ -38,6 +39,10 @@ class WriterProcesses {
 
   /// Thread-safe.
   void set_mount_device(dev_t device) { mount_device_ = device; }
+
+  /// As in `KernelFiles`.
+  void add_mapped_files(pid_t process, const ipc::MappedFileTable& table);
+  void remove_mapped_files(pid_t process, const ipc::MappedFileTable& table);
 
   Task<> add_handle(KernelFile file, pid_t thread);
 
@@ -97,6 +102,12 @@ class WriterProcesses {
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
   };
 
+  struct ClientSession {
+    const ipc::MappedFileTable* mapped_files = nullptr;
+    std::shared_ptr<const MapperProbe> mapper;  ///< An `execve` ends the session too.
+  };
+
+  Task<bool> try_add_reported_mapper(FileHandle handle, pid_t process);
   std::vector<Handle*> get_handles(FileId file);
   static Flush record_flush(Handle& handle, pid_t process, ThreadState state);
   /// `thread` is 0 if `process` is exiting.
@@ -110,6 +121,7 @@ class WriterProcesses {
   ProcessProbe probe_;
   absl::flat_hash_map<FileHandle, Handle> handles_;
   absl::btree_set<std::pair<FileId, FileHandle>> file_handles_;
+  absl::flat_hash_map<pid_t, ClientSession> sessions_;
   /// The handles of a process share one, since it has a descriptor.
   absl::flat_hash_map<pid_t, std::weak_ptr<const MapperProbe>> mapper_probes_;
 };

@@ -71,6 +71,10 @@ size_t get_encoded_size(const DirectoryEntry& entry) {
   return ::fuse_add_direntry(nullptr, nullptr, 0, entry.name.c_str(), nullptr, 0);
 }
 
+size_t get_entry_size(const char* name) {
+  return ::fuse_add_direntry_plus(nullptr, nullptr, 0, name, nullptr, 0);
+}
+
 void FuseRequest::Canceller::operator()(fuse_req_t request) const { send_errno(request, EIO); }
 
 std::stop_token FuseRequest::watch_interruption() {
@@ -144,6 +148,18 @@ void FuseRequest::send_reply(const ListingReply& reply) {
     next_offset = advance_listing_offset(next_offset, entry.name);
     ::fuse_add_direntry(request_.get(), &buffer[start], buffer.size() - start, entry.name.c_str(),
                         &status, static_cast<off_t>(next_offset));
+  }
+  ::fuse_reply_buf(request_.release(), buffer.data(), buffer.size());
+}
+
+void FuseRequest::send_reply(const EntryListReply& reply) {
+  std::vector<char> buffer;
+  for (const auto& [name, entry] : reply.entries) {
+    const fuse_entry_param parameters = make_entry(entry);
+    const size_t start = buffer.size();
+    buffer.resize(start + get_entry_size(name.c_str()));
+    ::fuse_add_direntry_plus(request_.get(), &buffer[start], buffer.size() - start, name.c_str(),
+                             &parameters, /*off=*/0);
   }
   ::fuse_reply_buf(request_.release(), buffer.data(), buffer.size());
 }

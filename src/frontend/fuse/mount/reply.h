@@ -56,6 +56,14 @@ struct ListingReply {
 /// Returns the bytes that `entry` takes in a `ListingReply`.
 size_t get_encoded_size(const DirectoryEntry& entry);
 
+/// The reply to a READDIRPLUS, whose names the kernel caches. Its offsets have no meaning.
+struct EntryListReply {
+  std::vector<std::pair<std::string, EntryReply>> entries;
+};
+
+/// Returns the bytes that the entry `name` takes in an `EntryListReply`.
+size_t get_entry_size(const char* name);
+
 /// A request that awaits its one reply. Destroying it unanswered replies EIO. Replying is a system
 /// call, so do it outside the executor.
 class FuseRequest {
@@ -76,6 +84,7 @@ class FuseRequest {
   void send_reply(const CreateReply& reply);
   void send_reply(const ReadReply& reply);
   void send_reply(const ListingReply& reply);
+  void send_reply(const EntryListReply& reply);
   void send_reply(const FileSystemUsage& usage);
   void send_reply(const std::optional<FileLock>& conflict);
   void send_reply(size_t written_size);

@@ -69,6 +69,7 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
   }
   CO_ASSIGN_OR_RETURN(const OpenReply reply,
                       co_await register_file(caller, *opened, flags, attributes.size == 0));
+  page_cache_.record_create_reply(attributes.id);
   co_return CreateReply{{attributes}, reply};
 }
 

@@ -106,6 +106,12 @@ class FileOperations final : public KernelFiles {
   bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
   Task<> revalidate_after_read(FileHandle handle, uint64_t end) override;
+  void add_mapped_files(pid_t process, const ipc::MappedFileTable& table) override {
+    writers_.add_mapped_files(process, table);
+  }
+  void remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) override {
+    writers_.remove_mapped_files(process, table);
+  }
   void record_handle_write(FileHandle handle) { writers_.record_write_of_opener(handle); }
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "frontend/fuse/mount/mapped_file_table.h"
 #include "fs/api/file_system.h"
 #include "storage/store.h"
 
@@ -20,6 +21,10 @@ class KernelFiles {
   /// Makes mappings and `sendfile` show what a read through `handle` has returned up to `end`. It
   /// reads too, so release the read's credit first.
   virtual Task<> revalidate_after_read(FileHandle handle, uint64_t end) = 0;
+
+  /// `table` must stay valid until its removal.
+  virtual void add_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {}
+  virtual void remove_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {}
 };
 
 }  // namespace mayfly

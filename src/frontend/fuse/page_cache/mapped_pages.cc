@@ -147,7 +147,8 @@ bool MappedPages::has_shared_flock(FileId file) const {
 }
 
 Task<Result<MappedPages::PageData>> MappedPages::read_pages(KernelFile file, uint64_t offset,
-                                                            uint64_t length) {
+                                                            uint64_t length,
+                                                            std::function<bool()> is_within_size) {
   const FileRange range = {file.id, offset, offset + length};
   auto transfer = std::make_shared<Transfer>(co_await begin_transfer(range));
   if (transfer->file) {
@@ -159,7 +160,10 @@ Task<Result<MappedPages::PageData>> MappedPages::read_pages(KernelFile file, uin
   PageData data = {std::move(result), std::move(transfer)};
   const std::shared_ptr<MappedFile> mapped = find_file(file.id);
   if (!mapped) co_return data;
-  CO_ASSIGN_OR_RETURN(const KernelAttributes kernel, co_await descriptors_.get_attributes(file.id));
+  KernelAttributes kernel = {.size = range.end};
+  if (!is_within_size || !is_within_size()) {
+    CO_ASSIGN_OR_RETURN(kernel, co_await descriptors_.get_attributes(file.id));
+  }
   if (mapped->handles.empty()) co_return data;
   const FileRange extent = mapped->read_extent.value_or(range);
   mapped->read_extent = {file.id, std::min(extent.begin, range.begin),

@@ -123,8 +123,9 @@ class MappedPages {
   /// as shared memory, so a writeback that would lose another node's update then fails.
   void record_shared_flock(KernelFile file, bool is_held);
 
-  /// Reads whole pages for the kernel.
-  Task<Result<PageData>> read_pages(KernelFile file, uint64_t offset, uint64_t length);
+  /// Reads whole pages for the kernel. It measures the kernel's size unless `is_within_size()`.
+  Task<Result<PageData>> read_pages(KernelFile file, uint64_t offset, uint64_t length,
+                                    std::function<bool()> is_within_size = {});
 
   /// Records `bytes` that a `write` has put into the kernel's pages. Store them before destroying
   /// the result, and then call `finish_write`.

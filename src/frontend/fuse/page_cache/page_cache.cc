@@ -72,6 +72,7 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
     // The kernel adopts the replies since the last close, and may not have applied all of them.
     pages_.invalidate_attributes(file.id);
     slot->is_quiescent = false;
+    slot->confirmed_size.reset();
   }
   CachedFile& cached = *slot;
   // A writer can change pages without changing the version.
@@ -91,6 +92,7 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
     cached.has_had_reader = true;
     if (!std::exchange(is_polling_, true)) executor_.spawn(poll_read_only_files());
   }
+  if (is_emptied) cached.expect_lower_size();
   if (is_emptied) mapped_pages_.get_written_pages().record_truncation({file.id, 0, kMaxFileSize});
   // Opens wait in place of RELEASE requests, which would take the background slots of READs.
   co_await closed_file_slots_.acquire(1);
@@ -139,6 +141,8 @@ Task<Result<MappedPages::Transfer>> PageCache::begin_write(KernelFile file, uint
   CachedFile& cached = *files_.at(file.id);
   const FileRange range = {file.id, offset, offset + bytes.size()};
   cached.written_end = std::max(cached.written_end, range.end);
+  if (cached.confirmed_size && cached.confirmed_size->kernel.size < range.end)
+    cached.confirmed_size.reset();
   if (file.is_direct) {
     co_await mapped_pages_.supersede_range(range);
     co_return MappedPages::Transfer();

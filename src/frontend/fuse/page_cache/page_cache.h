@@ -144,6 +144,9 @@ class PageCache {
   /// Records that a truncate or `fallocate` on this node is about to wait for page locks.
   void record_resize(FileId file);
 
+  /// Precedes the reply to the CREATE that has opened `file`, whose size the kernel adopts.
+  void record_create_reply(FileId file) { files_.at(file)->expect_lower_size(); }
+
   /// Precedes a reply, such as that of SETATTR, whose `attributes` the kernel cannot ignore.
   Task<> prepare_forced_reply(Attributes& attributes, bool is_truncate);
 
@@ -194,6 +197,13 @@ class PageCache {
     TimePoint deadline;
   };
 
+  /// A size that both the file and the kernel have had. Only a truncate lowers the file's, and
+  /// only the server changes the kernel's. So until either happens, it needs no new measurement.
+  struct ConfirmedSize {
+    KernelAttributes kernel;
+    uint64_t truncate_count = 0;
+  };
+
   struct InodeLockHold {
     bool is_locked = false;
     bool is_requested = false;
@@ -224,6 +234,7 @@ class PageCache {
     uint64_t written_end = 0;                ///< No `write` has raised the kernel's size beyond it.
     std::vector<ByteRange> pending_reads;    ///< The kernel keeps their pages locked.
     std::optional<ForcedReply> forced_reply;
+    std::optional<ConfirmedSize> confirmed_size;
     std::optional<TimePoint> resize_time;
     std::optional<TimePoint> retention_time;  ///< Of the last close, while the file is retained.
     bool has_pages = false;
@@ -231,6 +242,7 @@ class PageCache {
     bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
     bool has_cached_write = false;      ///< In progress; its caller holds the inode lock.
     bool was_loaded = false;
+    bool may_shrink = false;            ///< The kernel may lower its size at an unknown time.
     bool is_raising_size = false;       ///< In `try_raise_size`.
     bool has_overdue_reply = false;     ///< The kernel may apply a forced reply at any time.
     bool has_pinned_last_page = false;  ///< `drop_padding` has timed out before.
@@ -245,6 +257,10 @@ class PageCache {
     std::unique_ptr<CreditPool> update_mutex;
     std::shared_ptr<InodeLockHold> inode_lock;  ///< See `load_size`.
 
+    void expect_lower_size() {
+      may_shrink = true;
+      confirmed_size.reset();
+    }
     bool is_older_than(const Attributes& attributes) const;
     bool needs_update(const Attributes& attributes) const;
     bool needs_polling() const { return read_only_count > 0 && read_write_count == 0; }
@@ -306,6 +322,8 @@ class PageCache {
   Task<Result<Attributes>> fetch_latest_attributes(Attributes& attributes, uint64_t kernel_size);
   Task<Result<bool>> try_update_size(CachedFile& cached, Attributes attributes,
                                      uint64_t call_serial);
+  Task<Result<KernelAttributes>> recall_kernel_attributes(CachedFile& cached,
+                                                          Attributes attributes);
   Task<Result<uint64_t>> drop_padding(CachedFile& cached, uint64_t kernel_size);
   Task<Status> drop_stale_pages(CachedFile& cached, FileRange range, bool is_damaged = false);
   Task<Result<KernelAttributes>> get_kernel_attributes(CachedFile& cached);

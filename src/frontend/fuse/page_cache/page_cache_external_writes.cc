@@ -31,6 +31,7 @@ Task<Status> PageCache::apply_external_extension(FileRange range,
   // A reader's open waits for this lock, so no READ locks the page that `raise_size` needs.
   const Credit lock = co_await cached->lock_updates();
   cached->is_quiescent = false;
+  cached->confirmed_size.reset();
   co_await raise_size();
   co_return {};
 }

@@ -47,12 +47,18 @@ Task<Result<MappedPages::PageData>> PageCache::read_pages(KernelFile file, uint6
   };
   CO_RETURN_IF_ERROR(co_await page_extents_.add_pages({file.id, range.begin, range.end}));
   while (true) {
-    CO_ASSIGN_OR_RETURN(MappedPages::PageData data,
-                        co_await mapped_pages_.read_pages(file, offset, length));
+    const auto is_within_size = [&] {
+      return cached->confirmed_size && range.end <= cached->confirmed_size->kernel.size;
+    };
+    CO_ASSIGN_OR_RETURN(
+        MappedPages::PageData data,
+        co_await mapped_pages_.read_pages(file, offset, length, std::cref(is_within_size)));
     if (data.length == length) co_return data;
     const uint64_t end = offset + data.length;
     cached->padding_offset = std::min(cached->padding_offset, end);
     if (cached->is_quiescent && cached->validated.size <= end) co_return data;
+    if (!cached->confirmed_size || end < cached->confirmed_size->kernel.size)
+      cached->expect_lower_size();
     if (end < cached->loaded_size) {
       cached->loaded_size = 0;
       pages_.invalidate_attributes(file.id);
@@ -117,6 +123,7 @@ Task<Result<KernelAttributes>> PageCache::load_size(
   const auto fetch_and_record = [&]() -> Task<Result<Attributes>> {
     Result<Attributes> attributes = co_await fetch_attributes();
     if (!attributes) co_return attributes;
+    cached.confirmed_size.reset();
     attributes->link_count = std::max(attributes->link_count, min_link_count);
     mapped_pages_.get_written_pages().record_truncation({file, attributes->size, kMaxFileSize});
     if (hold->is_requested && !hold->is_locked) hold->unprotected_sizes.insert(attributes->size);
@@ -193,6 +200,7 @@ Task<> PageCache::hold_inode_lock(FileId file, std::shared_ptr<InodeLockHold> ho
 
 Task<> PageCache::lower_kernel_size(FilePointer cached, uint64_t max_size) {
   const FileId file = cached->validated.id;
+  cached->expect_lower_size();
   uint64_t size = 0;
   const auto fetch_attributes = [&]() -> Task<Result<Attributes>> {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
@@ -285,7 +293,10 @@ Task<> PageCache::raise_kernel_size(FileId file, uint64_t size) {
 }
 
 void PageCache::record_resize(FileId file) {
-  if (const FilePointer cached = find_file(file)) cached->resize_time = executor_.get_time();
+  const FilePointer cached = find_file(file);
+  if (!cached) return;
+  cached->resize_time = executor_.get_time();
+  cached->expect_lower_size();
 }
 
 Task<> PageCache::prepare_forced_reply(Attributes& attributes, bool is_truncate) {
@@ -313,6 +324,7 @@ Task<> PageCache::prepare_forced_reply(Attributes& attributes, bool is_truncate)
   mapped_pages_.get_written_pages().record_truncation(
       {attributes.id, attributes.size, kMaxFileSize});
   cached->is_quiescent = false;
+  cached->expect_lower_size();
   // The inode of a closed file adopts the next LOOKUP, which would erase the mark.
   if (cached->handles.empty()) co_return;
   // `stat` reports the ctime of its own GETATTR, never this one.
@@ -333,6 +345,7 @@ Task<Status> PageCache::apply_external_write(FileRange range) {
   const Credit lock = co_await cached->lock_updates();
   if (find_file(range.file) != cached) co_return {};
   cached->is_quiescent = false;
+  cached->confirmed_size.reset();
   // The size matters even without pages: page faults and splice do not ask for it again.
   if (!cached->has_pages && !cached->forced_reply) {
     co_return co_await pages_.invalidate_pages({range.file}, range.end);
@@ -393,12 +406,17 @@ Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes att
     if (cached.needs_link_count && kernel.link_count < attributes.link_count) return false;
     cached.is_quiescent = !cached.validated.has_writer && kernel.size == cached.validated.size &&
                           kernel.mode == attributes.mode && !cached.is_older_than(attributes);
+    cached.confirmed_size.reset();
+    if (kernel.size == attributes.size && cached.written_end <= kernel.size && !cached.may_shrink &&
+        !cached.has_cached_write && executor_.get_time() >= get_forced_reply_deadline(file)) {
+      cached.confirmed_size = {kernel, attributes.truncate_count};
+    }
     return attributes.size <= kernel.size && kernel.size <= max_size;
   };
   // At the first open, one load costs less than the descriptor for a measurement.
   std::optional<KernelAttributes> old_kernel;
   if (std::exchange(cached.was_loaded, true) || cached.has_pages || cached.forced_reply) {
-    CO_ASSIGN_OR_RETURN(old_kernel, co_await get_kernel_attributes(cached));
+    CO_ASSIGN_OR_RETURN(old_kernel, co_await recall_kernel_attributes(cached, attributes));
     CO_ASSIGN_OR_RETURN(const bool is_raised,
                         co_await try_raise_size(cached, attributes, *old_kernel));
     if (is_raised) {
@@ -453,6 +471,17 @@ Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes att
     CO_RETURN_IF_ERROR(co_await mapped_pages_.invalidate_pages({file, offset, offset + 1}));
   }
   co_return is_current(*kernel, loaded->size);
+}
+
+/// As `get_kernel_attributes`, but without a measurement if `attributes` have the confirmed size.
+Task<Result<KernelAttributes>> PageCache::recall_kernel_attributes(CachedFile& cached,
+                                                                   Attributes attributes) {
+  const std::optional<ConfirmedSize>& confirmed = cached.confirmed_size;
+  if (confirmed && confirmed->kernel.size == attributes.size &&
+      confirmed->truncate_count == attributes.truncate_count && !cached.needs_link_count) {
+    co_return confirmed->kernel;
+  }
+  co_return co_await get_kernel_attributes(cached);
 }
 
 /// Precedes an extension. Returns the offset from which cached pages may have held padding. A

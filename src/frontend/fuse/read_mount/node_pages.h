@@ -31,6 +31,8 @@ class NodePages {
   /// must fail, and its others get `ReadNode::size`. Thread-safe.
   bool has_thread(pid_t thread) const { return threads_.has_thread(thread); }
 
+  PrivateThreads& get_threads() { return threads_; }
+
   Task<Result<ReadResult>> read_pages(NodePointer node, uint64_t offset, uint64_t length);
 
   /// Returns the file's attributes once the kernel has their size and no older page. With

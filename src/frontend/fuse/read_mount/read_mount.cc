@@ -7,6 +7,7 @@
 #include "frontend/fuse/mount/client_interface.h"
 #include "frontend/fuse/mount/session.h"
 #include "frontend/fuse/operations/lock_conversion.h"
+#include "frontend/fuse/read_mount/name_prefetcher.h"
 #include "frontend/fuse/read_mount/read_operations.h"
 #include "fs/api/client_memory.h"
 #include "fs/api/posix_attributes.h"
@@ -33,7 +34,8 @@ class ReadSession final : public ReadMount {
                components.client_memory, notifier_),
         pages_(components.executor, components.file_system, components.file_cache,
                components.page_cache, notifier_, nodes_),
-        operations_(components.file_system, components.page_cache, nodes_, pages_) {}
+        operations_(components.file_system, components.page_cache, nodes_, pages_),
+        names_(components.executor, nodes_, pages_.get_threads(), root_.get()) {}
 
   Status start_session(MountDescriptors& descriptors) {
     RETURN_IF_ERROR(notifier_.start_threads(descriptors.notifier_pipe));
@@ -61,6 +63,8 @@ class ReadSession final : public ReadMount {
       std::ignore = co_await pages_.revalidate_node(node, /*is_outdated=*/true);
     co_return !nodes.empty();
   }
+
+  void prepare_open(FileId file, uint64_t version) override { names_.add_file(file, version); }
 
   Task<> close_idle_handles(FileId file) override { return nodes_.close_idle_nodes(file); }
 
@@ -151,6 +155,19 @@ class ReadSession final : public ReadMount {
     };
   }
 
+  static void add_listing_callbacks(fuse_lowlevel_ops& callbacks) {
+    callbacks.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+      const bool is_private = get_session(request).pages_.has_thread(::fuse_req_ctx(request)->pid);
+      is_private ? ::fuse_reply_open(request, info) : ::fuse_reply_err(request, ENOTCONN);
+    };
+    callbacks.readdirplus = [](fuse_req_t request, fuse_ino_t, size_t size, auto...) {
+      post_request(request,
+                   [&names = get_session(request).names_, size](ReadOperations&, FuseRequest&) {
+                     return names.list_entries(size);
+                   });
+    };
+  }
+
   static void serve_getattr(fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
     if (node == FUSE_ROOT_ID) {
       return FuseRequest(request).send_reply(
@@ -166,9 +183,9 @@ class ReadSession final : public ReadMount {
     fuse_lowlevel_ops callbacks = {.getattr = serve_getattr};
     callbacks.init = [](void*, fuse_conn_info* connection) {
       // With AUTO_INVAL_DATA, each `read` sends a GETATTR.
-      connection->want = connection->capable &
-                         (FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
-                          FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+      connection->want = connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA |
+                                                FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS |
+                                                FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_READDIRPLUS);
       limit_requests(*connection);
     };
     callbacks.lookup = [](fuse_req_t request, fuse_ino_t, const char* name) {
@@ -185,7 +202,6 @@ class ReadSession final : public ReadMount {
     };
     // After ENOSYS the kernel sends no further OPEN or RELEASE. libfuse replies so to FLUSH.
     callbacks.open = [](fuse_req_t request, auto...) { ::fuse_reply_err(request, ENOSYS); };
-    callbacks.opendir = [](fuse_req_t request, auto...) { ::fuse_reply_err(request, ENOTCONN); };
     callbacks.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, auto...) {
       if (command != kTakeReadErrorCommand) return FuseRequest(request).send_error(ENOTTY);
       post_request(request, [=](ReadOperations& operations, FuseRequest&) {
@@ -202,6 +218,7 @@ class ReadSession final : public ReadMount {
       post_request(request, [&file_system = get_session(request).components_.file_system](
                                 ReadOperations&, FuseRequest&) { return file_system.get_usage(); });
     };
+    add_listing_callbacks(callbacks);
     add_lock_callbacks(callbacks);
     return callbacks;
   }
@@ -215,6 +232,7 @@ class ReadSession final : public ReadMount {
   ReadNodes nodes_;
   NodePages pages_;
   ReadOperations operations_;
+  NamePrefetcher names_;
 };
 
 }  // namespace

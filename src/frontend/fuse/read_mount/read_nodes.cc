@@ -37,8 +37,10 @@ Task<Result<NodePointer>> ReadNodes::create_node(FileId file, uint64_t version) 
   if (!client_memory_.has_spare_space(kNodeBytes)) co_return Error{ENOENT};
   const auto result = std::make_shared<NodePointer>();
   const CallingProcess process = co_await CurrentProcess();
+  opening_files_.insert(file);
   co_await wait_with_timeout(executor_, open_node(file, version, result).bind_process(process),
                              kOpenTimeout);
+  opening_files_.erase(opening_files_.find(file));
   if (!*result) co_return Error{ENOENT};
   co_return *result;
 }
@@ -71,6 +73,15 @@ Task<> ReadNodes::forget_node(uint64_t id) {
   std::ignore = co_await file_system_.close_file(node->handle);
   node_closed_.notify_all();
   if (node->lock_handle) std::ignore = co_await file_system_.close_file(*node->lock_handle);
+}
+
+bool ReadNodes::has_name(FileId file, uint64_t version) const {
+  const auto found = nodes_by_file_.find(file);
+  return opening_files_.contains(file) ||
+         (found != nodes_by_file_.end() &&
+          std::ranges::any_of(found->second, [version](const NodePointer& node) {
+            return !node->is_retired && node->name_version == version;
+          }));
 }
 
 NodePointer ReadNodes::find_node(uint64_t id) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -33,6 +34,12 @@ class ReadNodes {
   /// Serves a FORGET.
   Task<> forget_node(uint64_t id);
 
+  bool is_empty() const { return nodes_by_file_.empty(); }
+
+  /// Returns whether the kernel has a name for `version` of `file`, or a reply is about to bring
+  /// one.
+  bool has_name(FileId file, uint64_t version) const;
+
   NodePointer find_node(uint64_t id) const;
   NodeList list_nodes(FileId file) const;
   std::vector<NodePointer> list_nodes_with_pages() const;
@@ -60,6 +67,7 @@ class ReadNodes {
   absl::btree_map<uint64_t, NodePointer> named_nodes_;  ///< By id, and so by age.
   absl::flat_hash_map<uint64_t, NodePointer> retired_nodes_;
   absl::flat_hash_map<FileId, NodeList> nodes_by_file_;
+  absl::btree_multiset<FileId> opening_files_;  ///< Of the calls of `create_node`.
   uint64_t last_node_id_ = kRootDirectory.value;
   bool is_expiring_names_ = false;
   Condition node_closed_;

@@ -1,0 +1,42 @@
+# Mapped slabs
+
+## Problem
+
+Mapping slabs was the largest part of a reconstruction, and with `O_RDWR` it was slower than on MooseFS. A trace of the requests showed why.
+The kernel reads 128 KiB around the first fault, and two further windows as the process goes on. So a slab of 100 KB took three READs in
+sequence and 384 KiB. Which process faulted first varied, so the daemon's predictions varied too.
+
+All figures are from `mayfly-bench applications` with 8 nodes and 16 processes, on a VM with a load of 30 to 120. Trust the counts.
+
+## The library reads ahead
+
+At `munmap` the library finds the used pages in `/proc/thread-self/pagemap`. A new mapping gets `MADV_WILLNEED` for what the last two had in
+common. Such pages have no readahead mark, so the kernel adds nothing, and a wrong guess leaves it its usual readahead.
+
+| 16,384 slabs of 1.67 GB | Before | After |
+|---|---|---|
+| READ requests | 28,390 | 19,790 |
+| Their bytes | 2.9 GB | 1.9 GB |
+| Fetched from other nodes | 4.3 GB | 2.8 GB |
+| READs that waited for a fetch | 6,098 | 1,966 |
+
+| Rejected | Why |
+|---|---|
+| `MADV_RANDOM` while learning | It gives exact ranges, but a process that then reads a whole file makes a round trip for each page |
+| `mincore` | It also shows the pages of neighbours and of the previous pass |
+| Varying the mapping's address | A fault maps the cached pages of its aligned 64 KiB, which a shift would reveal. It would save at most 64 KiB, which neighbours often need |
+| Refusing the kernel's last window | The daemon never learns whether an answered READ was used |
+| One descriptor for all processes of a node, by `pidfd_getfd` | It would save the OPEN and RELEASE, but needs the right to trace the daemon |
+
+## Mappings with `O_RDWR`
+
+A slab woke the daemon's threads 36 times, mostly for private threads that measured the kernel's size or searched `/proc`.
+
+| Change | 4,096 slabs |
+|---|---|
+| The readahead above | 7,054 READs become 4,675. Daemons' processor time without polling: 10.0 and 10.1 s against 8.7 and 8.2 s |
+| `PageCache` remembers a size that both the file and the kernel have had, until anything can lower either | 4,243 private opens become 142, and 8,307 private lookups 4,239 |
+| The library lists its writable mappings in its session, so that their `close` needs no search | With the previous row: 9.2 and 9.0 s against 5.8 and 5.7 s. Not timed alone |
+
+What remains is the protocol: 14 messages for a slab, since each open registers a writer and recalls the other nodes. A store sends no
+request, so the record that reports a dead node's mappings must exist before it.

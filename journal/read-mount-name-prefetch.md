@@ -1,0 +1,36 @@
+# Names of predicted files on the read mount
+
+## Problem
+
+With the data prefetched, the first open of a file still sent a LOOKUP, which queued behind the daemon's prefetches. Two processes read a header and a slab of
+512 files: `open` had a median of 80 to 170 µs in the first pass, and 10 µs in the second.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A private thread opens each predicted name | Not built: as many requests as before, and two further wake-ups for each |
+| A notification | FUSE has none that creates a name |
+| **A private thread lists the root, and READDIRPLUS brings a batch** | Chosen. Each entry is a node as from a LOOKUP, with the same handle, recall and FORGET |
+
+If a client's LOOKUP overtakes the batch, the name has two nodes. The kernel drops the older name, and forgets that node after its last use.
+
+## Gains
+
+On a VM with a load of 30 to 50, in three alternating runs.
+
+| | Before | After |
+|---|---|---|
+| Median `open` of the first pass, µs | 124, 108, 79 | 13, 12, 13 |
+| Mean of a slab, µs | 353, 381, 346 | 250, 250, 228 |
+| Requests for 16,384 slabs of `mayfly-bench applications` | 3,897 LOOKUP | 932 LOOKUP, 771 READDIRPLUS |
+
+The mean includes two changes that were not timed alone:
+
+- First touches of the block table were a fifth of the daemons' samples. A background thread now populates it when the first client connects.
+- A process that has a session anyway leaves 4 paths to the kernel instead of 32, since [moves](read-mount-opens.md#moves) have made shared descriptors right.
+
+The rest of the mean is the reader catching up with a window that grows by one for four hits.
+
+Of a cached slab's 48 µs (tmpfs: 22), the checks of path and `stat` buffers by `madvise` took 0.66 µs each. `rt_sigprocmask` with an invalid operation,
+and `getcpu`, make the same checks in 0.18 µs.
