@@ -23,6 +23,7 @@ class Attempt : public ListHook {
  public:
   Attempt(const StagingEnvironment& environment, Job job, Lineage lineage);
 
+  const StagingEnvironment& get_environment() const { return environment_; }
   const Job& get_job() const { return job_; }
   const Lineage& get_lineage() const { return lineage_; }
   AttemptId get_id() const { return lineage_.back(); }

@@ -69,8 +69,40 @@ Task<Result<Attributes>> StoreDirectory::look_up_source() {
   co_return source;
 }
 
+/// A listing node by node costs a message for each node, and an interleaved one up to a message for
+/// each shard. Each file is copied by its primary, so only the latter keeps all nodes busy with a
+/// large directory.
+Task<Result<std::vector<DirectoryEntry>>> StoreDirectory::read_first_pages() {
+  constexpr size_t kMaxFilesPerNode = 128;
+  constexpr size_t kSampledNodeCount = 8;
+  const StagingEnvironment& environment = attempt_.get_environment();
+  const View& view = environment.membership.get_view();
+  std::vector<DirectoryEntry> entries;
+  std::map<NodeId, size_t> file_counts;
+  cursor_.interleaves_nodes = view.get_node_count() <= kSampledNodeCount;
+  while (!cursor_.interleaves_nodes) {
+    if (entries.size() >= kSampledNodeCount * kMaxFilesPerNode) co_return entries;
+    Result<std::vector<DirectoryEntry>> page = co_await file_system_.read_directory(cursor_);
+    if (!page && entries.empty()) co_return page;
+    if (!page) listing_status_ = page.get_error();
+    if (!page || page->empty()) co_return entries;
+    bool is_large = false;
+    for (DirectoryEntry& entry : *page) {
+      const ShardId shard = environment.layout.get_entry_shard(cursor_.directory, entry.name);
+      is_large |= ++file_counts[view.get_assignment(shard).primary.node] > kMaxFilesPerNode;
+      entries.push_back(std::move(entry));
+    }
+    if (is_large) cursor_ = {.directory = cursor_.directory, .interleaves_nodes = true};
+  }
+  co_return co_await file_system_.read_directory(cursor_);
+}
+
 Task<Result<std::vector<DirectoryEntry>>> StoreDirectory::read_source_page() {
-  if (!source_file_) co_return co_await file_system_.read_directory(cursor_);
+  CO_RETURN_IF_ERROR(listing_status_);
+  if (!source_file_) {
+    const bool chooses_order = !cursor_.has_started && attempt_.get_job().mode != JobMode::kMeasure;
+    co_return co_await (chooses_order ? read_first_pages() : file_system_.read_directory(cursor_));
+  }
   if (std::exchange(is_source_file_listed_, true)) co_return std::vector<DirectoryEntry>();
   co_return std::vector(1, *source_file_);
 }

@@ -34,12 +34,13 @@ class StoreDirectory : public DirectoryCopier {
  private:
   Task<Result<Attributes>> look_up_source();
   Task<Result<std::vector<DirectoryEntry>>> read_source_page();
+  Task<Result<std::vector<DirectoryEntry>>> read_first_pages();
 
   const Attempt& attempt_;
   const DirectoryWork& work_;
   FileSystem& file_system_;
-  /// Each file is copied by its primary, so a listing node by node would leave most nodes idle.
-  DirectoryCursor cursor_{.interleaves_nodes = attempt_.get_job().mode != JobMode::kMeasure};
+  DirectoryCursor cursor_;
+  Status listing_status_;  ///< The error that has followed the entries of `read_first_pages`.
   std::optional<DirectoryEntry> source_file_;  ///< If set, it counts as the only entry.
   bool is_source_file_listed_ = false;
   PreservedAttributes attributes_;

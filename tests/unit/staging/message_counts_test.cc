@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/namespace/listings.h"
 #include "staging/checkpoint/cut_messages.h"
 #include "staging/marker_cluster.h"
 #include "staging/transfer/paths.h"
@@ -54,14 +55,15 @@ using FileWriter = Task<Status> (*)(FileSystem&, std::string, std::string);
 
 /// Each node writes its share of the files at once. Returns the files of `directory`.
 MarkerCluster::Contents write_on_all_nodes(StagingCluster& cluster, FileWriter write,
-                                           const std::string& directory, const std::string& text) {
+                                           const std::string& directory, const std::string& text,
+                                           size_t file_count = kCountedFileCount) {
   MarkerCluster::Contents contents;
   size_t finished_count = 0;
   const auto write_and_count = [&](NodeId node, std::string path) -> Task<> {
     EXPECT_TRUE(check_success(co_await write(cluster.get_file_system(node), path, text)));
     ++finished_count;
   };
-  for (size_t index = 0; index < kCountedFileCount; ++index) {
+  for (size_t index = 0; index < file_count; ++index) {
     const NodeId node{static_cast<uint32_t>(index % kCountedNodeCount)};
     const std::string name = fmt::format("part{}", index);
     contents[name] = text;
@@ -69,7 +71,7 @@ MarkerCluster::Contents write_on_all_nodes(StagingCluster& cluster, FileWriter w
     executor.post(
         [&, node, name] { executor.spawn(write_and_count(node, join_path(directory, name))); });
   }
-  while (finished_count < kCountedFileCount) cluster.get_simulation().run_for(1ms);
+  while (finished_count < file_count) cluster.get_simulation().run_for(1ms);
   return contents;
 }
 
@@ -108,13 +110,31 @@ TEST(MessageCountTest, OverwritesAfterAMarkerLoadAllNodesEqually) {
 }
 
 TEST(MessageCountTest, StageOutSendsFullBatches) {
-  StagingCluster cluster(kCountedNodeCount);
+  StagingCluster cluster(kCountedNodeCount, 1, {}, /*shards_per_node=*/64);
   EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), "/data")));
   write_on_all_nodes(cluster, overwrite_store_file, "/data", "1");
   MessageCounter counter(cluster);
   EXPECT_TRUE(check_success(cluster.stage_out()));
   EXPECT_EQ(cluster.get_output().size(), kCountedFileCount);
+  EXPECT_LE(counter.get_request_count<ListShards>(), 3 * kCountedNodeCount);
   EXPECT_LT(counter.get_request_count<staging::RunWork>(), kCountedFileCount / 20);
+}
+
+TEST(MessageCountTest, StageOutOfALargeDirectoryBeginsOnAllNodes) {
+  constexpr size_t kFileCount = 150 * kCountedNodeCount;
+  StagingCluster cluster(kCountedNodeCount, 1, {}, /*shards_per_node=*/64);
+  EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), "/data")));
+  write_on_all_nodes(cluster, overwrite_store_file, "/data", "1", kFileCount);
+  std::set<NodeId> early_nodes;
+  size_t rename_count = 0;
+  cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) {
+    if (operation.name == "rename" && ++rename_count < kFileCount / 4)
+      early_nodes.insert(cluster.get_calling_node());
+    return Status();
+  }});
+  EXPECT_TRUE(check_success(cluster.stage_out()));
+  EXPECT_EQ(rename_count, kFileCount);
+  EXPECT_GT(early_nodes.size(), kCountedNodeCount * 3 / 4);
 }
 
 }  // namespace
