@@ -172,6 +172,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job renames or removes a directory without its earlier results](bugs/checkpoint-moved-directory-lacks-earlier-results.md)
 - [A restart lacks an empty result directory that was renamed after the commit](bugs/checkpoint-moved-empty-result-directory-is-lost.md)
 - [The commit of a renamed open file made its restore fail](bugs/checkpoint-moved-file-link-fails-import.md)
+- [A result that was moved away before the marker returns after a kill](bugs/checkpoint-moved-result-returns-after-commit.md)
 - [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
 - [The report of an older attempt overrode the newer result list](bugs/checkpoint-older-report-overrides-result-list.md)

@@ -368,9 +368,10 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
   const uint64_t covered_serial = latest_cut_->serial;
   for (ResultDrain& results : results_) {
     results.begin_commit(checkpoint_);
-    Result<CommittedResults> saved = co_await results.save_closed_files();
+    Result<CommittedResults> saved = co_await results.save_closed_files(is_declared_only());
     // The loss of a node fails single files.
-    if (!saved && saved.get_code() != ECANCELED) saved = co_await results.save_closed_files();
+    if (!saved && saved.get_code() != ECANCELED)
+      saved = co_await results.save_closed_files(is_declared_only());
     CO_RETURN_IF_ERROR(saved);
     next.results[get_results_name(results)] = *saved;
   }

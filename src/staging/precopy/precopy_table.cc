@@ -1,6 +1,7 @@
 #include "staging/precopy/precopy_table.h"
 
 #include "base/planted_bug.h"
+#include "base/task_group.h"
 #include "staging/archive/archive_directories.h"
 #include "staging/archive/archive_files.h"
 #include "staging/archive/temporary_name.h"
@@ -64,6 +65,12 @@ Task<Result<std::set<uint64_t>>> list_name_hashes(FileSystem& file_system, FileI
     CO_RETURN_IF_ERROR(page);
     for (const DirectoryEntry& entry : *page) hashes.insert(hash_name(entry.name));
   }
+}
+
+SweepPrecopies make_sweep(const Job& job, const Totals& totals) {
+  const std::optional<FileRecord>& failure = totals.first_failure;
+  return {job, totals.failed_paths, failure.has_value(),
+          failure && is_space_fault({failure->error_code, *failure->error})};
 }
 
 std::string make_relative_location(const Attempt& attempt, const std::string& location) {
@@ -236,18 +243,25 @@ Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId director
 
 bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
                                const SweepPrecopies& request) const {
-  const auto& [file, name_hash] = item.first;
-  const InodeHint inode = environment_.peek_inode(file);
-  if (inode.is_deleted && request.has_copied_all_files()) return true;
+  if (environment_.peek_inode(item.first.first).is_deleted && request.has_copied_all_files())
+    return true;
   if (sweep_count_ - item.second.sweep_count < kMaxMissedPassCount &&
       !request.job.pass.follows_command) {
     return false;
   }
+  return !may_await_successor(item, request);
+}
+
+/// Returns whether the pass has failed to save a file that may have replaced the precopy's.
+bool PrecopyTable::may_await_successor(const EntryMap::value_type& item,
+                                       const SweepPrecopies& request) const {
   if (request.has_copied_all_files() || is_bug_planted("precopy_goes_before_successor"))
-    return true;
+    return false;
+  const auto& [file, name_hash] = item.first;
+  const InodeHint inode = environment_.peek_inode(file);
   // A file that has moved may be among those that have failed.
-  if (!inode.is_deleted && (request.has_error || !inode.version)) return false;
-  return !request.failed_paths.may_contain_key(make_path_key(
+  if (!inode.is_deleted && (request.has_error || !inode.version)) return true;
+  return request.failed_paths.may_contain_key(make_path_key(
       locations_.at(*item.second.location).directory_hash, name_hash, request.job.pass.number));
 }
 
@@ -320,25 +334,53 @@ Task<> PrecopyTable::record_retained_precopies(const Attempt& attempt) {
   for (RetainedPrecopy& precopy : retained_) precopy.is_recorded = false;
 }
 
+void PrecopyTable::retain_precopy(const EntryMap::value_type& item, const Job& job) {
+  const Entry& entry = item.second;
+  const std::string name = make_hidden_name(job.transfer.precopy_directory, entry.precopy.id);
+  retained_.push_back({.record = {entry.precopy.id, entry.saving_pass},
+                       .path = join_path(*entry.location, name),
+                       .copy_pass = entry.copy_pass,
+                       .replacing_pass = job.pass.number,
+                       .store_directory = locations_.at(*entry.location).store_directory,
+                       .name_hash = item.first.second});
+}
+
 void PrecopyTable::retire_obsolete_entries(const SweepPrecopies& request) {
-  const std::string& control_directory = request.job.transfer.precopy_directory;
   absl::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
     if (entry.sweep_count == sweep_count_) return false;
-    LocationEntry& location = locations_.at(*entry.location);
     if (!is_obsolete(item, request)) {
-      location.sweep_count = sweep_count_;
+      locations_.at(*entry.location).sweep_count = sweep_count_;
       return false;
     }
-    retained_.push_back(
-        {.record = {entry.precopy.id, entry.saving_pass},
-         .path = join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)),
-         .copy_pass = entry.copy_pass,
-         .replacing_pass = request.job.pass.number,
-         .store_directory = location.store_directory,
-         .name_hash = item.first.second});
+    retain_precopy(item, request.job);
     return true;
   });
+}
+
+Task<Status> PrecopyTable::retire_missing_entries(RetireMissingPrecopies request) {
+  const Job& job = request.sweep.job;
+  // A later pass may be about to use an entry.
+  if (job.pass.number != pass_.number) co_return Error{ECANCELED};
+  const auto is_missing = [&](uint64_t saving_pass, uint64_t copy_pass) {
+    return std::max(saving_pass, copy_pass) < request.first_pass;
+  };
+  absl::erase_if(entries_, [&](const auto& item) {
+    if (!is_missing(item.second.saving_pass, item.second.copy_pass) ||
+        may_await_successor(item, request.sweep))
+      return false;
+    retain_precopy(item, job);
+    return true;
+  });
+  std::string lines;
+  for (const RetainedPrecopy& precopy : retained_) {
+    if (precopy.record.id != 0 && is_missing(precopy.record.saving_pass, precopy.copy_pass))
+      lines += format_record(RetentionRecord{precopy.record.id, request.first_pass - 1});
+  }
+  if (lines.empty()) co_return {};
+  const Attempt attempt(environment_, job, Lineage(1));
+  co_return co_await retention_journal_.append_lines(attempt, environment_.executor,
+                                                     std::move(lines));
 }
 
 /// Returns whether `precopy` belongs to the last confirmed pass, or to one that may still become
@@ -417,6 +459,11 @@ PrecopyTables::PrecopyTables(const StagingEnvironment& environment) : environmen
   environment.endpoint.handle_calls<QueryLocationUse>([this](CallContext&, QueryLocationUse query) {
     return serve_location_query(tables_, std::move(query));
   });
+  environment.endpoint.handle_calls<RetireMissingPrecopies>(
+      [this](CallContext&, RetireMissingPrecopies request) {
+        PrecopyTable& table = get_table(request.sweep.job);
+        return table.retire_missing_entries(std::move(request));
+      });
   environment.endpoint.handle_messages<SweepPrecopies>([this](NodeId, SweepPrecopies request) {
     PrecopyTable& table = get_table(request.job);
     environment_.executor.spawn(table.sweep_entries(std::move(request)));
@@ -432,11 +479,23 @@ PrecopyTable& PrecopyTables::get_table(const Job& job) {
 
 void PrecopyTables::sweep_all_nodes(const Job& job, const Totals& totals) {
   if (totals.unlisted_directory_count != 0) return;
-  const std::optional<FileRecord>& failure = totals.first_failure;
-  const SweepPrecopies request{job, totals.failed_paths, failure.has_value(),
-                               failure && is_space_fault({failure->error_code, *failure->error})};
+  const SweepPrecopies request = make_sweep(job, totals);
   for (const NodeId node : get_participants(environment_))
     environment_.endpoint.send(node, request);
+}
+
+Task<> PrecopyTables::retire_on_all_nodes(const Job& job, const Totals& totals,
+                                          uint64_t first_pass) {
+  constexpr Duration kTimeout = 5s;
+  if (totals.unlisted_directory_count != 0) co_return;
+  const RetireMissingPrecopies request{make_sweep(job, totals), first_pass};
+  const std::vector<NodeId> nodes = get_participants(environment_);
+  const CallOptions options{.deadline = environment_.executor.get_time() + kTimeout};
+  std::ignore =
+      co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
+        std::ignore = co_await environment_.endpoint.call(nodes[index], request, options);
+        co_return {};
+      });
 }
 
 }  // namespace mayfly::staging

@@ -51,6 +51,17 @@ struct SweepPrecopies {
   bool has_copied_all_files() const { return failed_paths.keys.empty(); }
 };
 
+/// Follows the pass of `sweep`. Makes the receiver record that a commit with `first_pass` does not
+/// include the precopies that no pass from that one on has found.
+struct RetireMissingPrecopies {
+  static constexpr std::string_view kName = "staging.RetireMissingPrecopies";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  SweepPrecopies sweep;
+  uint64_t first_pass = 0;
+};
+
 /// The precopies of one stage-out that this node has made. If the node dies, its files are copied
 /// again, and its journals describe its precopies until a `TakeoverRecord` supersedes them.
 ///
@@ -139,6 +150,7 @@ class PrecopyTable {
   /// Unlinks the precopies of deleted files, and of those that several passes have not found,
   /// unless the pass has failed to save what may have replaced them, or a commit needs them.
   Task<> sweep_entries(SweepPrecopies request);
+  Task<Status> retire_missing_entries(RetireMissingPrecopies request);
 
  private:
   struct DirectoryEntry {
@@ -177,6 +189,8 @@ class PrecopyTable {
     return saving_pass != 0 && saving_pass >= pass_.first_committed_pass;
   }
   bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
+  bool may_await_successor(const EntryMap::value_type& item, const SweepPrecopies& request) const;
+  void retain_precopy(const EntryMap::value_type& item, const Job& job);
   static bool is_needed_by_recovery(const RetainedPrecopy& precopy, const SweepPrecopies& request);
   void retire_obsolete_entries(const SweepPrecopies& request);
   Task<std::set<std::string>> list_precopies_of_free_names();
@@ -216,6 +230,10 @@ class PrecopyTables {
   /// Sends the sweep for the pass `job` with `totals` to all nodes, unreliably. Does nothing unless
   /// the pass has listed all directories.
   void sweep_all_nodes(const Job& job, const Totals& totals);
+
+  /// Likewise for `RetireMissingPrecopies`, and awaits the replies. A node that fails it is like
+  /// one that has died: its precopies stay until later passes.
+  Task<> retire_on_all_nodes(const Job& job, const Totals& totals, uint64_t first_pass);
 
  private:
   const StagingEnvironment& environment_;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/planted_bug.h"
 #include "staging/archive/archive_files.h"
 #include "staging/checkpoint/control_links.h"
 #include "staging/job/job_lock.h"
@@ -108,11 +109,15 @@ Task<Status> ResultDrain::run_passes() {
   }
 }
 
-Task<Result<CommittedResults>> ResultDrain::save_closed_files() {
+Task<Result<CommittedResults>> ResultDrain::save_closed_files(bool are_renames_delayed) {
   const uint64_t first_pass = last_pass_ + 1;
   bool had_open_files = false;
   for (size_t pass_count = 1;; ++pass_count) {
-    CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
+    const bool retires_missing_files = are_renames_delayed && pass_count >= kMinSavingPassCount &&
+                                       !is_bug_planted("commit_keeps_moved_results");
+    CO_ASSIGN_OR_RETURN(
+        const Totals totals,
+        co_await run_pass(true, retires_missing_files ? std::max(first_pass, first_pass_ + 1) : 0));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
     if ((pass_count >= kMinSavingPassCount && totals.open_file_count == 0 && !had_open_files) ||
         pass_count == kMaxSavingPassCount) {
@@ -166,7 +171,7 @@ Task<> ResultDrain::poll_recreated_results() {
   return recreated_results_.poll_nodes(std::bind_front(&ResultDrain::call_archive, this));
 }
 
-Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
+Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, uint64_t first_saving_pass) {
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
   co_await poll_recreated_results();
@@ -206,10 +211,20 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
     unconfirmed_pass_ = has_unconfirmed_entries_ || totals->copied_file_count != 0 ? last_pass_ : 0;
     if (unconfirmed_pass_ == 0) confirmed_pass_ = last_pass_;
   }
+  if (first_saving_pass != 0 && totals && !totals->first_failure) {
+    co_await context_.worker.get_context().precopies.retire_on_all_nodes(
+        make_pass_job(request), *totals, first_saving_pass);
+  }
   // Only the other passes fail for all files whose last closed version they cannot save.
   if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
     co_await track_takeover(writer_ids, *totals);
   co_return totals;
+}
+
+Job ResultDrain::make_pass_job(const OpenJob& request) const {
+  const StagingEnvironment& environment = context_.environment;
+  return {{environment.executor.get_random()},   request.transfer, environment.endpoint.get_self(),
+          environment.membership.get_lease_id(), request.mode,     request.pass};
 }
 
 /// Confirms the pass `request`, which follows COMMAND and thus needs no successor, and repeats its
@@ -218,9 +233,7 @@ Task<Status> ResultDrain::confirm_last_pass(const OpenJob& request, const Totals
   Status status = co_await confirm_pass(request.pass.number);
   // A full archive needs their space in any case.
   if (!status && !is_space_fault(status.get_error())) co_return status;
-  const StagingEnvironment& environment = context_.environment;
-  Job job{{environment.executor.get_random()},   request.transfer, environment.endpoint.get_self(),
-          environment.membership.get_lease_id(), request.mode,     request.pass};
+  Job job = make_pass_job(request);
   job.pass.confirmed_pass = request.pass.number;
   context_.worker.get_context().precopies.sweep_all_nodes(job, totals);
   co_return status;

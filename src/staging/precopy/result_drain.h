@@ -20,8 +20,10 @@ class ResultDrain {
   /// Returns after COMMAND has ended, or when the context is no longer active.
   Task<Status> run_passes();
 
-  /// Succeeds once every file that is closed now can be recovered from the archive.
-  Task<Result<CommittedResults>> save_closed_files();
+  /// Succeeds once every file that is closed now can be recovered from the archive. With
+  /// `are_renames_delayed`, no pass can miss such a file, so the commit excludes all other
+  /// precopies.
+  Task<Result<CommittedResults>> save_closed_files(bool are_renames_delayed = false);
 
   /// Keeps the precopies that the next `save_closed_files` finds, for a commit of `checkpoint`.
   void begin_commit(const Transfer& checkpoint) { retain_precopies(checkpoint, last_pass_ + 1); }
@@ -51,7 +53,9 @@ class ResultDrain {
   Task<Duration> estimate_remaining_time();
 
  private:
-  Task<Result<Totals>> run_pass(bool must_copy_all_files);
+  /// Unless `first_saving_pass` is 0, the pass ends with a `RetireMissingPrecopies`.
+  Task<Result<Totals>> run_pass(bool must_copy_all_files, uint64_t first_saving_pass = 0);
+  Job make_pass_job(const OpenJob& request) const;
   Task<> poll_recreated_results();
   Task<Status> create_precopy_directory();
   Status create_pass_journal(Archive& archive);

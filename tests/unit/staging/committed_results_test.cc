@@ -81,6 +81,33 @@ TEST_F(CommittedResultsTest, DeletedAndRenamedResultsStayUntilTheNextCommit) {
   EXPECT_EQ(get_results_after_kill(), (Contents{{"new", "renamed"}}));
 }
 
+TEST(CommittedResultsRuleTest, ResultThatLeftItsPathBeforeTheMarkerDoesNotReturn) {
+  expect_rule_is_needed("commit_keeps_moved_results", []() -> testing::AssertionResult {
+    for (const bool is_committed : {true, false}) {
+      ResultCluster cluster({}, "step");
+      cluster.make_directory("/results/done");
+      for (const std::string name : {"kept", "moved_out", "moved_down", "removed"})
+        EXPECT_TRUE(cluster.write_file("/results/" + name, name));
+      if (is_committed) cluster.commit_step("1");
+      cluster.get_simulation().run_for(5s);
+      FileSystem& file_system = cluster.get_survivor();
+      EXPECT_TRUE(
+          cluster.run_on_survivor(rename_store_file(file_system, "/results/moved_out", "/other")));
+      EXPECT_TRUE(cluster.run_on_survivor(
+          rename_store_file(file_system, "/results/moved_down", "/results/done/1")));
+      EXPECT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/removed")));
+      cluster.commit_step("2", 0s);
+      if (cluster.get_results_after_kill() != Contents{{"kept", "kept"}, {"done/1", "moved_down"}})
+        return testing::AssertionFailure() << is_committed;
+      EXPECT_TRUE(
+          cluster.run_on_survivor(rename_store_file(file_system, "/other", "/results/moved_out")));
+      cluster.commit_step("3", 0s);
+      EXPECT_EQ(cluster.get_results_after_kill()["moved_out"], "moved_out");
+    }
+    return testing::AssertionSuccess();
+  });
+}
+
 TEST_F(CommittedResultsTest, FailedJobLeavesTheDeletedResultsOfItsLastCommit) {
   for (const std::string name : {"slab", "log"}) ASSERT_TRUE(write_file("/results/" + name, name));
   commit_step("1");
