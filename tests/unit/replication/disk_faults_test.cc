@@ -106,13 +106,21 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& info) { return info.param.name; });
 
 TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileOtherNodesHaveSpace) {
+  // The second rule matters only if a write finds the node full before its rebalancer has noticed.
+  // That depends on the moment of the fault, so the test searches for one.
+  constexpr size_t kMaxEarlierFileCount = 16;
+  size_t earlier_file_count = 0;
+  const auto scenario = [&] {
+    SpilledStore store;
+    EXPECT_EQ(store.add_files(earlier_file_count), 0);
+    store.set_faults(kFaultyNode, {.available_bytes = 0});
+    return store.add_files(150);
+  };
   for (const std::string_view bug : {"full_disk_keeps_primaries", "failed_disk_refuses_writes"}) {
-    const int code = run_with_bug(bug, [] {
-      SpilledStore store;
-      store.set_faults(kFaultyNode, {.available_bytes = 0});
-      return store.add_files(150);
-    });
-    EXPECT_EQ(code, ENOSPC) << bug;
+    while (run_with_bug(bug, scenario) != ENOSPC) {
+      ASSERT_LT(++earlier_file_count, kMaxEarlierFileCount) << bug;
+    }
+    EXPECT_EQ(scenario(), 0) << bug;
   }
 }
 
