@@ -124,6 +124,36 @@ std::vector<Phase> make_slabs_suite(const ApplicationsOptions& options) {
   return phases;
 }
 
+/// Unlike in the other suites, each step both reads and writes.
+std::vector<Phase> make_pipeline_suite(const ApplicationsOptions& options) {
+  const Scans raw = make_scans("pipeline", options);
+  Scans normalized = make_scans("pipeline-normalized", options);
+  normalized.row_size *= 2;
+  const Scans slices = make_scans("pipeline-slices", options);
+  const auto make_stage = [](std::string name, const Scans& source, const Scans& target) {
+    const auto run_step = [=](const StepContext& context, uint64_t step_index) {
+      const uint64_t index = context.rank.get_item_index(step_index);
+      const FileSpec input =
+          source.get_projection((index + context.rank.node_stride) % source.get_projection_count());
+      const FileSpec output = target.get_projection(index);
+      return context.statistics.measure_operation(input.size + output.size, [&]() -> Status {
+        RETURN_IF_ERROR(read_tiff(context.tree, input));
+        return write_tiff(context.tree, output);
+      });
+    };
+    const auto get_step_count = [=](const Rank& rank) {
+      return rank.get_item_count(source.get_projection_count());
+    };
+    return Phase{std::move(name), get_step_count, run_step};
+  };
+  std::vector<Phase> phases = make_input_phases(raw);
+  phases.push_back(make_mkdir_phase("prepare-normalized-root", normalized.get_directories()));
+  phases.push_back(make_mkdir_phase("prepare-slices-root", slices.get_directories()));
+  phases.push_back(make_stage("normalize", raw, normalized));
+  phases.push_back(make_stage("reconstruct", normalized, slices));
+  return phases;
+}
+
 std::vector<Phase> make_rdwr_suite(const ApplicationsOptions& options) {
   const Scans scans = make_scans("rdwr", options);
   std::vector<Phase> phases = make_input_phases(scans);
@@ -190,8 +220,9 @@ struct Suite {
   std::vector<Phase> (*make_phases)(const ApplicationsOptions&);
 };
 
-constexpr std::array<Suite, 6> kSuites = {{{"reconstruction", make_reconstruction_suite},
+constexpr std::array<Suite, 7> kSuites = {{{"reconstruction", make_reconstruction_suite},
                                            {"slabs", make_slabs_suite},
+                                           {"pipeline", make_pipeline_suite},
                                            {"rdwr", make_rdwr_suite},
                                            {"zipf", make_zipf_suite},
                                            {"hdf5", make_hdf5_suite},

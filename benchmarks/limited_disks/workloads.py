@@ -64,6 +64,7 @@ WORKLOADS: dict[str, Callable[[LimitedStore, int, int], list[Phase]]] = {
     # Its slices have a quarter of the input's size.
     "reconstruction": partial(run_application, suite="reconstruction",
                               stored_bytes_per_input_byte=6.5),
+    "pipeline": partial(run_application, suite="pipeline", stored_bytes_per_input_byte=8),
     "slabs": partial(run_application, suite="slabs"),
     "zipf": partial(run_application, suite="zipf"),
     "large": run_large_files,

@@ -23,7 +23,10 @@ size_t count_run_blocks(std::span<const Block> blocks) {
 }  // namespace
 
 ExtentIndex::~ExtentIndex() {
-  for (const auto& segment : segments_) segment->replace_range(tiers_, 0, kMaxOffset, {});
+  for (const auto& segment : segments_) {
+    segment->replace_range(tiers_, 0, kMaxOffset, {});
+    spill_queue_.remove_segment(*segment);
+  }
   tiers_.resize_metadata(segments_.size() * kSegmentFootprint, 0);
   tiers_.resize_data(is_primary_, data_bytes_, 0);
 }
@@ -60,9 +63,10 @@ void ExtentIndex::write_blocks(FileId file, std::span<Block> blocks) {
 void ExtentIndex::erase_range(FileRange range) {
   auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
   while (is_segment_in_range(position, range)) {
-    Segment& segment = **position;
+    QueuedSegment& segment = **position;
     replace_range(segment, range.begin, range.end, {});
     if (segment.get_extents().empty()) {
+      spill_queue_.remove_segment(segment);
       position = segments_.erase(position);
       tiers_.resize_metadata(kSegmentFootprint, 0);
     } else {
@@ -173,7 +177,7 @@ Snapshot ExtentIndex::take_snapshot(FileRange range) {
     for (const Extent& extent : extents) {
       snapshot.append_block(segment.make_block(extent, range.begin, range.end), extent.slot);
     }
-    spill_queue_.record_read(segment, is_primary_);
+    spill_queue_.record_read(segment, is_primary_, extents);
   }
   return snapshot;
 }
@@ -217,9 +221,7 @@ std::optional<SegmentKey> ExtentIndex::reallocate_segments(SegmentKey first, siz
     QueuedSegment& copy =
         *copies.emplace_back(std::make_unique<QueuedSegment>(source.get_key(), *this));
     copy.reallocate_from(source);
-    copy.ListHook::swap_nodes(source);
-    copy.WriteAheadHook::swap_nodes(source);
-    copy.access_clock = source.access_clock;
+    SpillQueue::replace_segment(source, copy);
     // Both allocations exist for a moment, so large buffers count more.
     for (const Extent& extent : source.get_extents()) count += 1 + extent.buffer.size() / kKiB;
   }

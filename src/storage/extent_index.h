@@ -29,6 +29,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   bool is_resident(FileRange range) const;
   Space estimate_copy_space() const;
   void set_primary(bool is_primary);
+  bool is_primary() const { return is_primary_; }
 
   /// See `move_data`.
   void move_range_from(ExtentIndex& source, FileRange range);

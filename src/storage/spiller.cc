@@ -61,9 +61,12 @@ Task<> Spiller::resume_after_reads() {
 
 void Spiller::drop_clean_segments() {
   while (tiers_.get_clean_bytes() > 0 && get_overflow_bytes() > 0) {
-    if (running_batch_count_ > 0 && !queue_.has_cold_clean_segment()) return;
-    QueuedSegment* segment = queue_.pop_clean_segment();
-    MAYFLY_CHECK(segment != nullptr);
+    QueuedSegment* segment =
+        running_batch_count_ > 0 ? queue_.pop_cold_clean_segment() : queue_.pop_clean_segment();
+    if (segment == nullptr) {
+      MAYFLY_CHECK(running_batch_count_ > 0);
+      return;
+    }
     record_freed_bytes(segment->drop_clean_buffers(tiers_));
   }
 }

@@ -23,7 +23,7 @@ struct StoreComponents {
       : tiers(executor, compute_tier_limits(
                             options, disk == nullptr ? 1 : disk->get_device_offsets().size())),
         page_io(executor, disk),
-        spill_queue(tiers.get_limits().headroom_bytes),
+        spill_queue(tiers.get_limits()),
         spiller(executor, tiers, spill_queue, page_io),
         loader(page_io, tiers.get_limits().max_packed_pages_in_reads),
         read_cache(tiers, spiller),
