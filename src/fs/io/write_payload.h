@@ -17,7 +17,7 @@ class WritePayload final : public RequestPayload {
     if (memory_.has_uncharged_writes())
       credit_ = co_await memory_.acquire_for_attempt(bytes_.size());
     co_await RunUnlocked([this] { blocks_ = make_blocks(offset_, bytes_); },
-                         bytes_.size() >= kMinBulkBytes);
+                         bytes_.size() >= kMinHandOffBytes);
   }
 
   bool is_loaded() const override { return bytes_.empty() || !blocks_.empty(); }
@@ -33,6 +33,9 @@ class WritePayload final : public RequestPayload {
   }
 
  private:
+  /// A smaller copy takes less time than waking a bulk thread. See journal/pipelined-writes.md.
+  static constexpr size_t kMinHandOffBytes = 2 * kMinBulkBytes;
+
   TransferMemory& memory_;
   BlockList& blocks_;
   const uint64_t offset_;
