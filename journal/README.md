@@ -784,6 +784,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Modes, groups and ACLs in the archive](archive-permissions.md)
 - [Sharing the archive: limits and priorities](archive-throttle.md)
 - [How long the final stage-out waits by default](archive-wait.md)
+- [Faulting the arena's pages in ahead of need](arena-population.md)
 - [Baseline](baseline.md)
 - [The batch host is one more node](batch-host.md)
 - [The design of mayfly-bench](benchmark-design.md)

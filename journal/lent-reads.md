@@ -41,3 +41,16 @@ pool takes up to 1/128 of `--memory`, at most 256 MiB, and nothing on a node of 
 
 The client now copies 16 KiB at a time, for which glibc uses `rep movsb`. From a page to an address 16 bytes above a page, as `malloc` returns, that took 366 µs for
 each MiB on this processor, against 81 in the other direction. So the client has its own loop.
+
+## Result
+
+On an idle VM, in turn, two runs each of the main job and one of `benchmarks.node_limit`.
+
+| | `read-intermediates`, s | `read-projections`, s | One daemon reads other nodes' files in calls of 1 MiB, GB/s; daemon s/GB |
+|---|---|---|---|
+| Without loans | 0.53, 0.52 | 0.67, 0.70 | 4.75; 1.11 |
+| Loans, with `memcpy` | 0.42, 0.47 | 0.61, 0.62 | |
+| Loans, with the loop (chosen) | 0.42, 0.42 | 0.58, 0.58 | 6.21; 0.85 |
+
+Pieces of 1 MiB, padding the frame's header to a cache line, and more connections changed nothing clearly. `read-intermediates` now keeps 23 cores
+busy. Its three copies and the checksum are 3.5 of 8.7 processor seconds, and TCP needs the two in the kernel.

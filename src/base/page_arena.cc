@@ -5,15 +5,18 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <condition_variable>
 #include <deque>
 #include <fstream>
 #include <memory>
 #include <mutex>
 #include <span>
+#include <utility>
 
 #include <absl/base/config.h>
 #include <absl/cleanup/cleanup.h>
 
+#include "base/arena_populator.h"
 #include "base/check.h"
 #include "base/shared_pages.h"
 
@@ -36,6 +39,12 @@ constexpr int64_t kLargeHeapBytes = 256 * kMiB;
 constexpr std::chrono::milliseconds kReleaseStepDuration{5};
 constexpr size_t kMinBatchSize = 2;
 constexpr size_t kMaxBatchSize = 64;
+
+constexpr int64_t kHugePageBytes = 2 * kMiB;
+constexpr int64_t kReserveDivisor = 8;
+constexpr int64_t kMaxReserveBytes = kGiB;
+/// The populator is woken for this much, so a smaller arena has no reserve.
+constexpr int64_t kMinPopulationBytes = 16 * kMiB;
 
 std::byte* map_region() {
   constexpr uint64_t kSize = ArenaRegion::kSize;
@@ -71,15 +80,34 @@ class PageArena {
 
   void take_pages(std::span<std::byte*> pages) {
     std::unique_lock lock(mutex_);
+    // Two threads that fault in one huge page would each zero one.
+    while (free_pages_.size() < pages.size() && get_missing_reserve_bytes() > 0)
+      populate_huge_page(lock);
     const bool is_growing = free_pages_.size() < pages.size();
     // The cache pops from the back, and ascending addresses help the hardware prefetcher.
     std::generate(pages.rbegin(), pages.rend(), [this] { return take_page(); });
+    if (is_populator_waiting_ && get_missing_reserve_bytes() >= kMinPopulationBytes) {
+      is_populator_waiting_ = false;
+      reserve_shrunk_.notify_one();
+    }
     if (is_growing && is_over_limit() && has_heap_shrunk_from(heap_peak_bytes_)) {
       lock.unlock();
       // Each step frees more than a batch takes.
       if (!release_store_heap_pages()) return;
       heap_peak_bytes_ = heap_bytes_.load();
       release_heap_pages();
+    }
+  }
+
+  void run_populator(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (!stop.stop_requested()) {
+      if (get_missing_reserve_bytes() > 0) {
+        populate_huge_page(lock);
+        continue;
+      }
+      is_populator_waiting_ = true;
+      reserve_shrunk_.wait(lock, stop, [this] { return !is_populator_waiting_; });
     }
   }
 
@@ -124,6 +152,36 @@ class PageArena {
     return earlier_bytes - heap_bytes_ > std::max(kMinTrimBytes, get_tracked_bytes() / 256);
   }
 
+  /// Released pages show that the heap competes for the memory.
+  int64_t get_missing_reserve_bytes() const {
+    const int64_t limit_bytes = tracked_limit_bytes_;
+    if (kIsSanitized || std::cmp_less(limit_bytes, kMinPopulatedLimitBytes) ||
+        !released_pages_.empty())
+      return 0;
+    const auto free_bytes = static_cast<int64_t>(free_pages_.size()) * kPageBytes;
+    const int64_t used_bytes = arena_bytes_ - free_bytes;
+    if (used_bytes < kMinPopulationBytes) return 0;
+    const int64_t reserve_bytes =
+        std::min({used_bytes, limit_bytes / kReserveDivisor, kMaxReserveBytes});
+    const int64_t room_bytes = limit_bytes - limit_bytes / kReserveDivisor - get_tracked_bytes();
+    return std::min(reserve_bytes - free_bytes, room_bytes);
+  }
+
+  /// Adds the new pages up to the next multiple of `kHugePageBytes` to the free ones. Unlocks
+  /// `lock` while it faults them in.
+  void populate_huge_page(auto& lock) {
+    std::byte* const begin = take_new_page();
+    while (ArenaRegion::get_offset(next_new_page_) % kHugePageBytes != 0) take_new_page();
+    std::byte* const end = next_new_page_;
+    lock.unlock();
+    const int system_page_size = getpagesize();
+    for (std::byte* address = begin; address < end; address += system_page_size)
+      *static_cast<volatile std::byte*>(address) = {};
+    lock.lock();
+    // Pages that have been used come first, since they may be in a cache.
+    for (std::byte* page = begin; page < end; page += kPageBytes) free_pages_.push_front(page);
+  }
+
   void release_heap_pages() {
     trimmed_heap_bytes_ = heap_bytes_.load();
     malloc_trim(0);
@@ -131,13 +189,16 @@ class PageArena {
 
   std::byte* take_page() {
     if (!free_pages_.empty()) return pop_page(free_pages_);
+    if (released_pages_.empty()) return take_new_page();
     arena_bytes_ += kPageBytes;
-    if (!released_pages_.empty()) {
-      std::byte* page = pop_page(released_pages_);
-      ArenaRegion& region = ArenaRegion::from_page(page);
-      if (--region.released_page_count == 0) madvise(&region, ArenaRegion::kSize, MADV_HUGEPAGE);
-      return page;
-    }
+    std::byte* page = pop_page(released_pages_);
+    ArenaRegion& region = ArenaRegion::from_page(page);
+    if (--region.released_page_count == 0) madvise(&region, ArenaRegion::kSize, MADV_HUGEPAGE);
+    return page;
+  }
+
+  std::byte* take_new_page() {
+    arena_bytes_ += kPageBytes;
     if (ArenaRegion::get_offset(next_new_page_) == 0) next_new_page_ = map_region() + kPageBytes;
     return std::exchange(next_new_page_, next_new_page_ + kPageBytes);
   }
@@ -153,6 +214,8 @@ class PageArena {
   }
 
   std::mutex mutex_;
+  std::condition_variable_any reserve_shrunk_;
+  bool is_populator_waiting_ = false;
   std::deque<std::byte*> free_pages_;      ///< Resident.
   std::deque<std::byte*> released_pages_;  ///< Not resident.
   std::byte* next_new_page_ = nullptr;
@@ -230,6 +293,8 @@ void free_arena_page(std::byte* page) {
   ASAN_POISON_MEMORY_REGION(page, kArenaPageSize);
   get_page_cache().return_page(page);
 }
+
+void run_arena_populator(const std::stop_token& stop) { get_arena().run_populator(stop); }
 
 void track_heap_bytes(int64_t delta_bytes) { get_arena().track_heap_bytes(delta_bytes); }
 

@@ -3,7 +3,9 @@
 #include <malloc.h>
 
 #include <ctime>
+#include <thread>
 
+#include "base/arena_populator.h"
 #include "base/shared_pages.h"
 #include "daemon/background_log.h"
 #include "daemon/control_server.h"
@@ -65,6 +67,8 @@ class DataServer {
             {options_.resources.thread_count, options_.resources.poll_duration,
              options_.resources.bulk_thread_count, options_.resources.has_home_thread,
              options_.resources.allocation_cache_bytes, options_.resources.is_partitioned}));
+    if (get_budget().store_bytes >= kMinPopulatedLimitBytes)
+      arena_populator_ = std::jthread(run_arena_populator);
     RETURN_IF_ERROR(create_transport());
     if (!options_.disk_files.empty())
       disk_ =
@@ -342,6 +346,7 @@ class DataServer {
   std::unique_ptr<Store> store_;
   Endpoint* endpoint_ = nullptr;  ///< This and `membership_` are those of the client partition.
   Membership* membership_ = nullptr;
+  std::jthread arena_populator_;
   ipc::SharedMemory block_memory_;
   std::optional<Node> node_;
   std::unique_ptr<FileSystem> write_behind_;

@@ -2,8 +2,11 @@
 
 #include <malloc.h>
 
+#include <thread>
+
 #include <gmock/gmock.h>
 
+#include "base/arena_populator.h"
 #include "base/page_arena.h"
 #include "storage/store_fixture.h"
 
@@ -83,6 +86,32 @@ TEST_F(ResidentMemoryTest, FollowsTheBudgetWhenFileSizesChange) {
 
 TEST_F(ResidentMemoryTest, FollowsTheBudgetWhenTheHeapIsFragmented) {
   EXPECT_EXIT(fill_store_and_exit({3901, 64 * kKiB}, 2, 0), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(ResidentMemoryTest, PopulatorKeepsABoundedReserve) {
+  const auto allocate_and_exit = [] {
+    constexpr uint64_t kMarginBytes = 8 * kMiB;
+    const uint64_t initial_bytes = measure_resident_bytes();
+    set_resident_limits(kMinPopulatedLimitBytes, 0);
+    const std::jthread populator(run_arena_populator);
+    std::vector<Buffer> buffers;
+    for (const auto& [used_mib, reserve_mib] : {std::pair(8U, 0U), {64U, 64U}, {160U, 128U}}) {
+      while (buffers.size() * kBlockSize < used_mib * kMiB) {
+        buffers.push_back(Buffer::allocate(kBlockSize));
+        std::ranges::fill(buffers.back().get_bytes(), std::byte{1});
+      }
+      // The populator sleeps while less than 16 MiB are missing.
+      const uint64_t expected_bytes = initial_bytes + (used_mib + reserve_mib) * kMiB;
+      ::alarm(60);
+      while (measure_resident_bytes() + 2 * kMarginBytes < expected_bytes)
+        std::this_thread::sleep_for(1ms);
+      std::this_thread::sleep_for(50ms);
+      MAYFLY_CHECK(measure_resident_bytes() <= expected_bytes + kMarginBytes);
+    }
+    for (const Buffer& buffer : buffers) MAYFLY_CHECK(buffer.get_bytes()[0] == std::byte{1});
+    _exit(0);
+  };
+  EXPECT_EXIT(allocate_and_exit(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(ResidentMemoryTest, LargeHeapIsTrimmedAgainOnlyAfterItHasShrunk) {
