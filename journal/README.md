@@ -873,6 +873,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Refreshing mapped pages in place](page-refresh.md)
 - [An independent check of the promises under partial failures](partial-failure-check.md)
 - [Results that may be incomplete](partial-results.md)
+- [Partitions: a daemon's client and server on two cores](partitions.md)
 - [Several pieces of a long write in flight](pipelined-writes.md)
 - [Placement](placement.md)
 - [Predicting reads](prefetching.md)

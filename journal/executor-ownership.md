@@ -71,9 +71,5 @@ An [earlier cache](data-path.md) of coroutine frames alone had shown no gain in 
 ## What remains
 
 - Each polling thread spins for 1 ms after a request. So four threads use two to four times the processor time of one for each small call.
-- Not built: sends that wait for the end of a turn of the loop (socket calls are 13% of a create), several FUSE readers, cheaper
-  timers (0.5%), and partitions.
-- For partitions, each would be a `ThreadedExecutor` over shared I/O threads, with its own `EntryQueue` and home thread. A call
-  between them is a `post` from an unlocked callback, which no longer waits. Frames and call ids need the partition's index, and a
-  connection sorts its frames by that before it posts. The state to split is that of `Endpoint`, `Store`, `SpaceLedger`,
-  `ShardServer` and the client's caches.
+- Not built: sends that wait for the end of a turn of the loop (socket calls are 13% of a create), several FUSE readers, and cheaper
+  timers (0.5%). [Partitions](partitions.md) came later.

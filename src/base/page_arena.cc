@@ -18,6 +18,7 @@
 
 #include "base/arena_populator.h"
 #include "base/check.h"
+#include "base/spinning_mutex.h"
 #include "base/shared_pages.h"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
@@ -213,7 +214,7 @@ class PageArena {
     arena_bytes_ -= kPageBytes;
   }
 
-  std::mutex mutex_;
+  SpinningMutex mutex_;
   std::condition_variable_any reserve_shrunk_;
   bool is_populator_waiting_ = false;
   std::deque<std::byte*> free_pages_;      ///< Resident.

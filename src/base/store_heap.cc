@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/spinning_mutex.h"
 #include "base/page_arena.h"
 
 namespace mayfly {
@@ -49,6 +50,13 @@ void release_pages(std::byte* begin, std::byte* end) {
 
 bool uses_store_heap(size_t size) { return !kIsSanitized && size <= StoreHeap::kMaxAllocationSize; }
 
+/// I/O threads allocate small buffers beside the server partition, which a sleep would stall.
+std::unique_lock<std::mutex> lock_after_spinning(std::mutex& mutex) {
+  std::unique_lock lock(mutex, std::defer_lock);
+  if (!spin_until([&] { return lock.try_lock(); })) lock.lock();
+  return lock;
+}
+
 }  // namespace
 
 StoreHeap::~StoreHeap() {
@@ -60,7 +68,7 @@ StoreHeap::~StoreHeap() {
 void* StoreHeap::allocate_bytes(size_t size) {
   MAYFLY_CHECK(size <= kMaxAllocationSize);
   const size_t chunk_size = get_heap_footprint(size);
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = lock_after_spinning(mutex_);
   Chunk* chunk = nullptr;
   while ((chunk = find_free_chunk(chunk_size)) == nullptr) add_region();
   const bool is_resident = unlink_chunk(*chunk);
@@ -75,7 +83,7 @@ void* StoreHeap::allocate_bytes(size_t size) {
 void StoreHeap::free_bytes(void* bytes) {
   static_assert(offsetof(Chunk, bin_hook) == kHeaderSize);
   auto& chunk = *reinterpret_cast<Chunk*>(static_cast<std::byte*>(bytes) - kHeaderSize);
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock = lock_after_spinning(mutex_);
   MAYFLY_CHECK(!chunk.is_free);
   used_bytes_ -= chunk.size;
   merge_chunk(chunk, /*is_resident=*/true);

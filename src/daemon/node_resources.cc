@@ -125,7 +125,7 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
     node.poll_duration = kPollDuration;
     node.has_home_thread = node.thread_count >= kMinThreadCountForHomeThread;
   }
-  node.is_partitioned = std::getenv("MAYFLY_X_PARTITIONS") != nullptr;
+  node.is_partitioned = node.thread_count > 1;
   node.allocation_cache_bytes =
       std::min(kMaxAllocationCacheBytes, node.memory_bytes / kAllocationCacheDivisor /
                                              (node.thread_count + node.bulk_thread_count));

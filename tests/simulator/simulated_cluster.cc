@@ -66,8 +66,7 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
                              const ClusterOptions& options, NodeId id, Incarnation incarnation)
     : incarnation_(incarnation),
       executor_(simulation, draw_drift_ppm(simulation, options.max_drift_ppm)),
-      partitions_(executor_.create_partitions(options.is_partitioned ||
-                                              std::getenv("MAYFLY_X_PARTITIONS"))),
+      partitions_(executor_.create_partitions(options.is_partitioned)),
       transport_(network.create_transport(id, executor_)),
       cluster_access_(partitions_, *transport_, id, /*timeout_factor=*/1),
       client_([&] {

@@ -13,6 +13,7 @@ TEST(NodeResourcesTest, DefaultsLeaveMemoryAndCoresToTheApplication) {
   EXPECT_EQ(node.memory_bytes, 192 * kGiB);
   EXPECT_EQ(node.disk_bytes, 1600 * kGiB);
   EXPECT_EQ(node.thread_count, 8);
+  EXPECT_TRUE(node.is_partitioned);
   EXPECT_EQ(node.connection_count, 1);
 }
 
@@ -22,6 +23,7 @@ TEST(NodeResourcesTest, DaemonsOfOneHostShareIt) {
   EXPECT_EQ(node.memory_bytes, 3 * kGiB);
   EXPECT_EQ(node.disk_bytes, kHost.free_disk_bytes / 64);
   EXPECT_EQ(node.thread_count, 1);
+  EXPECT_FALSE(node.is_partitioned);
 }
 
 TEST(NodeResourcesTest, TmpfsIsADiskOnlyOnRequest) {
