@@ -374,6 +374,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
 - [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
 - [An interrupted append is repeated after a punched hole, or fails although it stored nothing](bugs/core-interrupted-append-misjudges-its-range.md)
+- [An unlink freed a file whose descriptor had outlasted its presumed last close, if its node was evicted at once](bugs/core-last-flush-loses-unlinked-file.md)
 - [Three nodes that filled up during a pause could not re-protect their first crash](bugs/core-last-members-keep-no-reserve.md)
 - [On the last node, locks that nobody held any more blocked readers](bugs/core-last-node-keeps-released-locks.md)
 - [A listing on the last node hung for the whole I/O timeout](bugs/core-last-node-listing-stall.md)

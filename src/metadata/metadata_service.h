@@ -28,6 +28,7 @@ class MetadataService {
   ShardClient& client_;
   EvictionLog evictions_{context_};
   PossibleSurvivors survivors_{context_};
+  ReleasedHandles released_handles_{context_, evictions_};
   InodePins pins_{context_};
   size_t holder_total_ = 0;
   Importer importer_{context_};

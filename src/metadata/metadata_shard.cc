@@ -19,11 +19,13 @@ void FileLatch::Releaser::operator()(MetadataShard* shard) const {
 MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
                              std::shared_ptr<PrimaryShard> primary, size_t& holder_total,
                              Importer& importer, const EvictionLog& evictions,
-                             const PossibleSurvivors& survivors, const InodePins& pins)
+                             const PossibleSurvivors& survivors,
+                             const ReleasedHandles& released_handles, const InodePins& pins)
     : context_(context),
       client_(client),
       evictions_(evictions),
       survivors_(survivors),
+      released_handles_(released_handles),
       pins_(pins),
       primary_(std::move(primary)),
       holders_(std::make_shared<HolderTable>(context, primary_, holder_total, evictions)),

@@ -17,6 +17,7 @@
 #include "metadata/protocol/messages.h"
 #include "metadata/protocol/snapshot_messages.h"
 #include "metadata/writers/possible_survivors.h"
+#include "metadata/writers/released_handles.h"
 #include "metadata/writers/truncating_open.h"
 #include "replication/messages.h"
 #include "replication/recovery/deferred_repairs.h"
@@ -38,9 +39,9 @@ using MessageTypes = boost::mp11::mp_list<
     EndDeferral, ReportHolds, RestoreHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink,
     CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted, SetParent,
     ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink,
-    PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, ReleaseReaderGrants, SetAppendTail,
-    RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount, GetSettledInodes, PinInodes,
-    UnpinInodes>;
+    PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, ReleaseReaderGrants,
+    ReportReleasedHandles, SetAppendTail, RecallAppendTurn, OfferRepair, UpdateMounts, UpdateMount,
+    GetSettledInodes, PinInodes, UnpinInodes>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -7,6 +7,7 @@
 #include "fs/cache/listing_cache.h"
 #include "fs/cache/user_registry.h"
 #include "fs/imports/import_prefetcher.h"
+#include "fs/io/release_reporter.h"
 #include "fs/io/transfer_memory.h"
 #include "fs/locks/lock_deadlocks.h"
 #include "fs/locks/survivor_locks.h"
@@ -55,6 +56,7 @@ struct Client {
   LeaseId last_lease = node.membership.get_lease_id();  ///< As of the previous view.
   uint64_t handle_count = 0;
   AnnouncementQueue announcements;
+  ReleaseReporter releases{node};
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
   /// So many reads wait for a busy disk before one tries the backup's again. See `read_chunks`.

@@ -276,6 +276,7 @@ Task<Status> OpenFile::link(LinkFile request, PathLeaseFlag was_path_leased, Ret
   if (std::exchange(is_writable_, false)) {
     --file_->get_activity().writable_handle_count;
     ++file_->read_only_handle_count;
+    client_.releases.finish_last_flush(file_->get_id());
     file_->activity->syncs.record_close(handle_.value);
     remove_writable_opener();
     record_handle_close(client_, *file_, state_, CloseState::kReleased);
@@ -415,6 +416,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   if (is_writable_ && --activity.writable_handle_count == 0) {
     activity.syncs.record_sync();
     record_write_pattern(client_, *file_);
+    client_.releases.finish_last_flush(file_->get_id());
     activity.creation_directory = {};
   }
   record_handle_close(client_, *file_, state_, CloseState::kReleased);

@@ -68,6 +68,7 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
   CO_ASSIGN_OR_RETURN(InodeGrant grant,
                       co_await client.shards.call(file.get_shard(), *request, scope));
   CO_RETURN_IF_ERROR(install_registration(pending, file, std::move(grant), request->sync));
+  client.releases.finish_last_flush(file.get_id());
   file.activity->is_polled |= request->needs_polling;
   file.activity->is_registered_write_only = request->is_write_only;
   co_return {};
@@ -82,6 +83,7 @@ Task<Result<bool>> send_truncating_writer(Client& client, FileState& file, Reque
   pending.set_serial(client.shards.get_next_serial());
   CO_ASSIGN_OR_RETURN(AddTruncatingWriter::Reply reply,
                       co_await client.shards.call(file.get_shard(), request, scope));
+  client.releases.finish_last_flush(file.get_id());
   // The caller registers again if the grant is void, but must not truncate again.
   std::ignore = install_registration(pending, file, std::move(reply.grant), request.sync);
   file.activity->is_registered_write_only = request.is_write_only;
@@ -186,6 +188,7 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
     request.released = client.cache.release_file(&file, file.get_shard());
   } else if (mode == PublishMode::kLastFlush && is_last_flush(client, file)) {
     request.removes_writer = true;
+    request.closer_serial = client.releases.begin_last_flush(file.get_id());
     activity.suspend_writing();
     file.backup_reads.reset();  // The hold stays, but this grant may predate the node's writes.
   } else if (mode == PublishMode::kImmediate) {

@@ -79,6 +79,8 @@ std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation
                                                   FileId file, Inode& inode) {
   Users unasked = list_evicted_users(shard, file);
   std::ranges::copy(list_evicted_lock_holders(shard, file), std::back_inserter(unasked));
+  std::ranges::copy(shard.get_released_handles().list_evicted_closers(inode),
+                    std::back_inserter(unasked));
   // A sole survivor can open the file until the unlink is committed, so only a later poll tells.
   if (inode.type == FileType::kRegular) {
     std::ranges::copy(shard.get_possible_survivors().list_nodes(), std::back_inserter(unasked));

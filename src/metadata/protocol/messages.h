@@ -257,6 +257,7 @@ struct PublishWrites {
   bool requests_deferral = false;
   FileId released;
   SyncReport sync;
+  uint64_t closer_serial = 0;  ///< Is set if `removes_writer` precedes the release of the handle.
 };
 
 /// Creates a regular file without an entry, and makes the sender its writer.

@@ -114,6 +114,12 @@ struct WriterSync {
   bool is_write_only = false;    ///< All its requests since it became a writer have said so.
 };
 
+/// A former writer whose handle may have outlasted its last flush. See released_handles.h.
+struct Closer {
+  LeasedNode node;
+  uint64_t serial = 0;
+};
+
 struct Inode {
   FileType type = FileType::kRegular;
   uint32_t mode = 0;
@@ -155,6 +161,7 @@ struct Inode {
   bool is_closed = false;    ///< With `is_synced`: that poll found no unclosed writes either.
   uint64_t closed_size = 0;  ///< Of the last poll. See `Attributes`.
   std::vector<WriterSync> writer_syncs;
+  std::vector<Closer> closers;
   std::vector<NodeId> lost_writers;
   std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
   std::vector<NodeId> unclosed_writers;     ///< Evicted with `OpenState::kOpen`.

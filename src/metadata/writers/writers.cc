@@ -235,6 +235,10 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
   const bool may_defer =
       request.requests_deferral && grant_deferral(operation, request.file, inode);
   if (request.removes_writer) remove_writer(inode, operation.get_sender(), WriterExit::kClosed);
+  if (request.closer_serial != 0) {
+    operation.shard.get_released_handles().add_closer(
+        inode, {operation.get_sender(), request.closer_serial});
+  }
   Mutation mutation;
   put_inode(mutation, request.file, inode);
   co_return operation.attempt.submit_with_reply(

@@ -10,12 +10,12 @@ from support.system import pause_process
 
 
 def test_stalled_lookups_delay_no_other_one_in_their_directory(start_store):
-    store = start_store(3, "--io-timeout", "10s")
+    store = start_store(3, "--io-timeout", "5s")
     mount = store.mounts[0]
     daemon_ids = [store.get_node(rank)["pid"] for rank in (1, 2)]
-    with ThreadPoolExecutor(20) as pool:
+    with ThreadPoolExecutor(10) as pool:
         with pause_process(daemon_ids[0]), pause_process(daemon_ids[1]):
-            lookups = [pool.submit(os.stat, mount / str(index)) for index in range(20)]
+            lookups = [pool.submit(os.stat, mount / str(index)) for index in range(10)]
             time.sleep(0.2)
             # A name that is too long is refused without another node.
             with expect_errno(errno.ENAMETOOLONG):

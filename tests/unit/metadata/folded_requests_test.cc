@@ -45,6 +45,40 @@ class WriterCluster : public TestCluster {
   }
 };
 
+TEST(LastFlushTest, HandleThatOutlastsItKeepsTheFileAcrossAnEviction) {
+  for (const Holders holders : {kMainShard, Holders{kClient, kObserver}}) {
+    const auto read_after_rejoin = [&] {
+      WriterCluster cluster;
+      const EntryName name = cluster.make_name(holders);
+      const FileHandle handle = cluster.client.create_file(name).get();
+      cluster.client.write_file(handle, 0, "data").get();
+      cluster.flush_last(handle);
+      cluster.pause_and_evict(kClient);
+      cluster.observer.unlink_file(name).get();
+      cluster.run_for(20s);
+      cluster.rejoin_node(kClient);
+      const auto read = cluster.client.read_file(handle);
+      return read.get_code() == 0 ? read.get() : "error";
+    };
+    EXPECT_EQ(read_after_rejoin(), "data");
+    EXPECT_EQ(run_with_bug("evicted_closer_forgotten", read_after_rejoin), "error");
+  }
+}
+
+TEST(LastFlushTest, ReleasedFileOfASilentNodeIsFreed) {
+  for (const Holders holders : {kMainShard, Holders{kClient, kObserver}}) {
+    WriterCluster cluster;
+    const EntryName name = cluster.make_name(holders);
+    cluster.close_handle(cluster.client.create_file(name).get());
+    const FileId file = cluster.client.look_up(name).get().id;
+    cluster.run_for(1s);
+    cluster.pause_and_evict(kClient);
+    cluster.observer.unlink_file(name).get();
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.observer.call(&FileSystem::get_attributes, file).get_code(), ESTALE);
+  }
+}
+
 TEST(LastFlushTest, CreateWriteAndCloseAreOneMutationEach) {
   WriterCluster cluster;
   const EntryName name = cluster.make_name();
