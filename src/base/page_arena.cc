@@ -18,8 +18,8 @@
 
 #include "base/arena_populator.h"
 #include "base/check.h"
-#include "base/spinning_mutex.h"
 #include "base/shared_pages.h"
+#include "base/spinning_mutex.h"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 #include <sanitizer/asan_interface.h>

@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/spinning_mutex.h"
 #include "base/page_arena.h"
+#include "base/spinning_mutex.h"
 
 namespace mayfly {
 namespace {
