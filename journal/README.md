@@ -827,6 +827,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The example checks its outputs](example-pipeline.md)
 - [The cost of a call: the event loop, the executor's owner and allocation](executor-ownership.md)
 - [Assumptions about Slurm, Open MPI, FUSE and S3](external-assumptions.md)
+- [Input that gives up its copies (a design, not built)](evictable-input.md)
 - [Failed disks](failed-disks.md)
 - [The stall of a failover](failover-stall.md)
 - [Failure domains](failure-domains.md)

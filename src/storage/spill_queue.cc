@@ -142,13 +142,15 @@ void SpillQueue::push_as_hottest(QueuedSegment& segment, bool is_primary) {
 
 bool SpillQueue::try_retain(QueuedSegment& segment) {
   // The limit falls with each write, and a segment that just fits would be the next to exceed it.
-  if (retained_bytes_ + kSegmentSize + recent_bytes_ > retention_limit_bytes_ ||
-      segment.was_read != 0 || !segment.is_linked() || !segment.index.is_primary()) {
+  const uint64_t reserved_bytes = retained_bytes_ + recent_bytes_;
+  if (reserved_bytes >= retention_limit_bytes_ || segment.was_read != 0 || !segment.is_linked() ||
+      !segment.index.is_primary()) {
     return false;
   }
   const uint64_t block_count = divide_rounding_up(
       count_extent_bytes(segment.get_extents(), /*is_on_disk=*/false), kBlockSize);
-  if (block_count == 0) return false;
+  if (block_count == 0 || reserved_bytes + block_count * kBlockSize > retention_limit_bytes_)
+    return false;
   segment.unlink();
   segment.retained_block_count = block_count;
   retained_bytes_ += block_count * kBlockSize;

@@ -1,6 +1,7 @@
 """Small runs of the benchmarks for many files, many peers and one node. They check no times."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -77,3 +78,16 @@ def test_node_limit_fails_on_a_wrong_byte():
             file.write(b"\xff")
         with pytest.raises(subprocess.CalledProcessError):
             files.transfer("read", mounts)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="loop devices and cgroups need root")
+def test_limited_disks_counts_the_traffic_of_each_phase(tmp_path):
+    output = subprocess.check_output(
+        [sys.executable, "-m", "benchmarks.limited_disks", "--nodes=2", "--processes-per-node=2",
+         "--memory-mib=64", "--data-factor=3", "--disks", "1", "1", f"--scratch-dir={tmp_path}"],
+        cwd=REPOSITORY_ROOT, text=True, timeout=400)
+    rows = {cells[1]: cells for line in output.splitlines()
+            if len(cells := re.split(r" ?\| ?", line)) > 1}
+    assert {"stage-in", "read-slabs", "stage-out", "all but staging"} <= rows.keys()
+    column = rows["main-job"].index("written for each")
+    assert 1 < float(rows["write-intermediates"][column]) < 3
