@@ -70,3 +70,8 @@ Each machine recorded its processor time and sent bytes every second in the last
 
 I first suspected the SSD for the slow checkpoint, and then the count of calls after which a process takes the fast paths. With
 `--disk 0` it took 7.9 s, and with `MAYFLY_FAST_PATHS=always` 9.1 s. The latter did bring the removal down to 2.0 s.
+
+## The second run
+
+Question, written beforehand: do the fixes for the hot holder, the shared checkpoint, the removals and the stage-out work between
+machines, and what share of the rate does the job keep now? 16 machines run both commits alternately, and 256 the new one.
