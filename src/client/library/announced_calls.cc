@@ -204,8 +204,9 @@ std::optional<int> try_announced_create(int directory, const char* path, int fla
   }
   const std::optional<ResolvedParent> parent = resolve_parent(directory, split->parent);
   return run_operation([&] {
-    const auto kind =
-        (flags & O_EXCL) != 0 ? AnnouncedCall::Kind::kCreate : AnnouncedCall::Kind::kProbe;
+    using enum AnnouncedCall::Kind;
+    const AnnouncedCall::Kind probe_kind = (flags & O_TRUNC) != 0 ? kTruncatingProbe : kProbe;
+    const AnnouncedCall::Kind kind = (flags & O_EXCL) != 0 ? kCreate : probe_kind;
     const bool is_announced = announce_call(*split->mount, {kind}, split->name) == 0;
     AnnouncedCreate create(*split, flags, mode);
     std::optional<int> created;

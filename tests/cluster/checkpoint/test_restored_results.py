@@ -78,6 +78,14 @@ def test_announced_creates_continue_or_replace_results(run_attempt, tmp_path, op
     assert read_words(tmp_path, "replaced20") == ["2"]
 
 
+def test_truncating_create_may_replace_a_longer_result(run_attempt, tmp_path):
+    script = f"""echo $TEXT > status.tmp
+                 {sys.executable} -I -c 'import os; os.replace("status.tmp", "status")'"""
+    for text in ("running", "done"):
+        run_attempt(script, text)
+    assert read_words(tmp_path, "status") == ["done"]
+
+
 def test_renamed_and_compressed_files_have_all_rows_and_do_not_return(run_attempt, tmp_path):
     append = "mkdir -p part; for name in rows packed part/rows; do echo $TEXT >> $name; done"
     run_attempt(append, "1", "kill")

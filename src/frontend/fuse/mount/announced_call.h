@@ -22,6 +22,7 @@ struct AnnouncedCall {
     kCreate,  ///< An `open` of `name` with O_CREAT and O_EXCL, in any directory.
     kUnlink,  ///< If the announcement succeeds, it has removed the name itself.
     kProbe,   ///< As `kCreate`, but the library has added O_EXCL; see `OpenOptions::is_probe`.
+    kTruncatingProbe,  ///< As `kProbe`, with O_TRUNC, which Linux clears beside O_EXCL.
   };
 
   Kind kind = Kind::kNone;

@@ -19,8 +19,9 @@ bool AnnouncedCalls::needs_exact_events(const EntryName& name) const {
   return has_watcher_ || contended_names_[hash % contended_names_.size()] == hash;
 }
 
-void AnnouncedCalls::add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe) {
-  calls_[thread] = {.handle = handle, .created_name = std::move(name), .is_probe = is_probe};
+void AnnouncedCalls::add_create(pid_t thread, uint64_t handle, std::string name,
+                                AnnouncedCall::Kind kind) {
+  calls_[thread] = {.handle = handle, .created_name = std::move(name), .create_kind = kind};
 }
 
 void AnnouncedCalls::add_removal(pid_t thread, uint64_t handle, Removal removal) {
@@ -61,9 +62,9 @@ bool AnnouncedCalls::skips_lookup(pid_t thread, const EntryName& name) {
   return call->second.may_defer;
 }
 
-bool AnnouncedCalls::is_probing(pid_t thread) const {
+AnnouncedCall::Kind AnnouncedCalls::get_create_kind(pid_t thread) const {
   const auto call = calls_.find(thread);
-  return call != calls_.end() && call->second.is_probe;
+  return call != calls_.end() ? call->second.create_kind : AnnouncedCall::Kind::kNone;
 }
 
 auto AnnouncedCalls::find_removal(pid_t thread) const -> const Removal* {

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "frontend/fuse/inspection/caller.h"
+#include "frontend/fuse/mount/announced_call.h"
 #include "fs/api/file_system.h"
 #include "metadata/protocol/records.h"
 
@@ -53,7 +54,7 @@ class AnnouncedCalls {
   void record_watch() { has_watcher_ = true; }
 
   /// An announcement lasts at most as long as the directory `handle` through which it was made.
-  void add_create(pid_t thread, uint64_t handle, std::string name, bool is_probe);
+  void add_create(pid_t thread, uint64_t handle, std::string name, AnnouncedCall::Kind kind);
   void add_removal(pid_t thread, uint64_t handle, Removal removal);
   void remove_call(pid_t thread);
   void remove_handle(uint64_t handle);
@@ -61,8 +62,8 @@ class AnnouncedCalls {
   /// Records a lookup. Returns whether it may answer ENOENT, which the CREATE then verifies.
   bool skips_lookup(pid_t thread, const EntryName& name);
 
-  /// Returns whether the library has added O_EXCL to the create of `thread`.
-  bool is_probing(pid_t thread) const;
+  /// Returns `kNone` unless `thread` has announced a create.
+  AnnouncedCall::Kind get_create_kind(pid_t thread) const;
 
   const Removal* find_removal(pid_t thread) const;
 
@@ -81,7 +82,7 @@ class AnnouncedCalls {
   struct Call {
     uint64_t handle = 0;
     std::string created_name;
-    bool is_probe = false;
+    AnnouncedCall::Kind create_kind = AnnouncedCall::Kind::kNone;
     bool was_looked_up = false;
     bool may_defer = false;
     std::optional<Removal> removal;

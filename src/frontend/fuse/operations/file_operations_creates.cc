@@ -10,8 +10,11 @@ namespace mayfly {
 Task<Result<OpenedFile>> FileOperations::create_or_defer(Caller caller, EntryName name, mode_t mode,
                                                          int flags) {
   AnnouncedCalls& announced = resolver_.get_announced_calls();
+  using enum AnnouncedCall::Kind;
+  const AnnouncedCall::Kind kind = announced.get_create_kind(caller.thread);
+  if (kind == kTruncatingProbe) flags |= O_TRUNC;
   AnnouncedCalls::DeferredCreate create{std::move(name), mode & ALLPERMS, make_open_options(flags)};
-  create.options.is_probe = announced.is_probing(caller.thread);
+  create.options.is_probe = kind == kProbe || kind == kTruncatingProbe;
   // Another node may have created the file since the kernel's lookup.
   create.options.required_access = get_required_access(flags);
   create.options.user = caller.user;

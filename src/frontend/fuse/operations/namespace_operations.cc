@@ -181,12 +181,12 @@ Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint6
   call.name.back() = '\0';
   EntryName name = {decode_inode_number(call.directory_inode), call.name.data()};
   if (!name.is_valid()) co_return Error{EINVAL};
-  if (const bool is_probe = call.kind == AnnouncedCall::Kind::kProbe;
-      is_probe || call.kind == AnnouncedCall::Kind::kCreate) {
-    announced.add_create(caller.thread, handle, std::move(name.name), is_probe);
+  using enum AnnouncedCall::Kind;
+  if (call.kind == kCreate || call.kind == kProbe || call.kind == kTruncatingProbe) {
+    announced.add_create(caller.thread, handle, std::move(name.name), call.kind);
     co_return IoctlReply();
   }
-  if (call.kind != AnnouncedCall::Kind::kUnlink) co_return Error{EINVAL};
+  if (call.kind != kUnlink) co_return Error{EINVAL};
   const Status status =
       translate_removed_directory(co_await remove_ahead(caller, handle, std::move(name)));
   if (status) co_return IoctlReply();
