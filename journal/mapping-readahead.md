@@ -40,3 +40,18 @@ A slab woke the daemon's threads 36 times, mostly for private threads that measu
 
 What remains is the protocol: 14 messages for a slab, since each open registers a writer and recalls the other nodes. A store sends no
 request, so the record that reports a dead node's mappings must exist before it.
+
+## A losing design: the daemon fills the page cache
+
+The commit "Read the pages of predicted mappings into the kernel's cache" logs the used ranges, and a thread of the daemon opens the predicted files and reads
+them ahead. The next commit removes it. The clients' READs fell from 19,314 to 3,111, but the daemon sent itself 9,972 READs and 8,453 opens, and its wake-ups rose from
+36 to 65 thousand. Each client's OPEN then waited behind that work.
+
+| | Without | With |
+|---|---|---|
+| Two readers on one node, µs for a slab: first pass | 947, 968, 932 | 855, 835, 864 |
+| The same, second pass | 480, 544, 697 | 614, 404, 511 |
+| 2 nodes of 16 processes: daemons' processor time, s | 7.1, 4.5, 4.0 | 6.3, 6.5, 5.3 |
+| The same, seconds | 7.2, 3.1, 2.6 | 4.5, 4.3, 3.2 |
+
+The load varied between 40 and 120, so an idle machine may judge otherwise.

@@ -82,7 +82,7 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
   }
   void* const result = map_cached_descriptor(descriptor, map_descriptor);
   if (result == MAP_FAILED) return result;
-  start_mapping_readahead(result, request.length, request.offset, *file);
+  start_mapping_readahead(result, request.length, request.offset);
   if ((request.protection & PROT_WRITE) != 0 && (request.flags & MAP_SHARED) != 0) {
     record_shared_mapping(result, request.length);
     track_writable_mapping(result, request.length, *file);

@@ -14,9 +14,7 @@
 #include <span>
 
 #include "base/units.h"
-#include "client/library/mount_table.h"
-#include "client/preload/interpose.h"
-#include "fs/api/posix_attributes.h"
+#include "client/preload/next_function.h"
 
 namespace mayfly::preload {
 namespace {
@@ -64,19 +62,7 @@ class ExtentList {
 struct LiveMapping {
   std::atomic<uintptr_t> address = 0;
   Extent extent;
-  client::InodeIdentity file;
 };
-
-void report_usage(client::InodeIdentity file, const ExtentList& used) {
-  run_in_scope(client::is_read_mount_device(file.device), [&] {
-    client::Connection* const connection = client::connect_to_device(file.device);
-    if (connection == nullptr) return;
-    for (const Extent& extent : used.get_extents()) {
-      connection->record_hit(decode_inode_number(file.inode), extent.begin,
-                             (extent.end - extent.begin) | AccessLog::kMappingFlag);
-    }
-  });
-}
 
 class MappingPredictor {
  public:
@@ -90,7 +76,7 @@ class MappingPredictor {
   }
 
   /// Returns the extents to read ahead.
-  ExtentList add_mapping(uintptr_t address, Extent extent, client::InodeIdentity file) {
+  ExtentList add_mapping(uintptr_t address, Extent extent) {
     LiveMapping* mapping = find_mapping(0);
     if (mapping == nullptr) {
       // The process keeps its mappings, so nothing would correct a wrong prediction.
@@ -98,7 +84,6 @@ class MappingPredictor {
       mapping = &mappings_[replacement_count_++ % mappings_.size()];
     }
     mapping->extent = extent;
-    mapping->file = file;
     mapping->address = address;
     ExtentList mapped;
     mapped.append_extent(extent);
@@ -116,7 +101,6 @@ class MappingPredictor {
     const ExtentList used = find_used_extents(mapping);
     predicted_ = used.intersect_with(last_used_);
     last_used_ = used;
-    report_usage(mapping.file, used);
     mapping.address = 0;
   }
 
@@ -164,14 +148,12 @@ bool is_predicted_length(size_t length) {
 
 }  // namespace
 
-void start_mapping_readahead(void* address, size_t length, off_t offset,
-                             client::InodeIdentity file) {
+void start_mapping_readahead(void* address, size_t length, off_t offset) {
   if (!is_predicted_length(length)) return;
   const auto begin = static_cast<uint64_t>(offset);
   ExtentList predicted;
   predictor.try_run([&] {
-    predicted =
-        predictor.add_mapping(std::bit_cast<uintptr_t>(address), {begin, begin + length}, file);
+    predicted = predictor.add_mapping(std::bit_cast<uintptr_t>(address), {begin, begin + length});
   });
   const int saved_errno = errno;
   uint64_t remaining_bytes = kMaxReadaheadBytes;

@@ -4,16 +4,16 @@
 // slab, the kernel's own readahead takes three requests in sequence, and three times the bytes.
 // See journal/mapping-readahead.md.
 //
-// These functions keep errno, and need no `CallScope`.
+// These functions keep errno, wait for no lock, and need no `CallScope`.
 
-#include "client/library/private_descriptor.h"
+#include <sys/types.h>
+
+#include <cstddef>
 
 namespace mayfly::preload {
 
-/// Follows the `mmap` of `length` bytes at `offset` of a store's `file`. The daemon learns of the
-/// used parts if that is on a read mount, and then reads those of the following files.
-void start_mapping_readahead(void* address, size_t length, off_t offset,
-                             client::InodeIdentity file);
+/// Follows the `mmap` of `length` bytes at `offset` of a store's file.
+void start_mapping_readahead(void* address, size_t length, off_t offset);
 
 /// Precedes a `munmap`.
 void record_mapping_usage(const void* address, size_t length);

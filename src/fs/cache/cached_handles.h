@@ -1,8 +1,5 @@
 #pragma once
 
-#include <span>
-
-#include "base/byte_range.h"
 #include "base/ids.h"
 #include "base/task.h"
 
@@ -16,12 +13,6 @@ class CachedHandles {
 
   /// Starts to open `version` of `file`, which a client is predicted to open.
   virtual void prepare_open(FileId file, uint64_t version) = 0;
-
-  /// Starts to read `ranges` of `file`, which a client is predicted to map, into the page cache.
-  virtual void prepare_mapping(FileId file, std::span<const ByteRange> ranges) = 0;
-
-  /// Returns whether the reads of `thread` are those of `prepare_mapping`.
-  virtual bool has_thread(int thread) const = 0;
 
   /// Closes the unused handles of `file`, unless that takes more than a few milliseconds.
   virtual Task<> close_idle_handles(FileId file) = 0;

@@ -16,9 +16,6 @@ class AccessLog {
  public:
   static constexpr uint64_t kCapacity = 64;
 
-  /// In a `length`, marks a part of a read-only mapping that the client has used.
-  static constexpr uint64_t kMappingFlag = uint64_t{1} << 63;
-
   /// Returns whether the client must ring the doorbell, unless its session is polled.
   bool append_read(FileId file, uint64_t offset, uint64_t length) {
     const uint64_t index = end_index_.fetch_add(1, std::memory_order_relaxed);

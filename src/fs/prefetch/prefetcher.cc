@@ -15,9 +15,6 @@ constexpr Duration kMaxJoinTime = 20ms;
 /// A process whose last so many hits have needed no prefetch rings no doorbell until it misses.
 constexpr uint64_t kMaxIdleHitCount = 4 * AccessLog::kCapacity;
 constexpr uint64_t kMaxLogBatchSize = AccessLog::kCapacity / 2;
-/// A process still maps its files while it reads at most so many headers in between.
-constexpr uint64_t kMaxUnmappedCount = 16;
-constexpr size_t kMaxMappedRangeCount = 8;
 /// Larger ranges follow the lookup, so that a reader gets each piece as soon as it arrives.
 constexpr uint64_t kMaxLookupRangeBytes = 256 * kKiB;
 /// Bounds the lookups that wait for a failed node, to one for so many bytes of the block table.
@@ -63,8 +60,6 @@ void Prefetcher::read_log(int process_id) {
 void Prefetcher::record_read(int process_id, const FileState& file, ByteRange range) {
   range.end = std::min(range.end, file.inode.attributes.size);
   if (range.begin >= range.end || file.inode.attributes.has_writer) return;
-  const CachedHandles* const handles = client_.cache.get_cached_handles();
-  if (handles != nullptr && handles->has_thread(process_id)) return;
   const bool has_fetched = record_logged_reads(process_id);  // Those came first.
   // The read itself may start a readahead.
   const bool is_large = range.get_length() >= kLargeRead;
@@ -102,26 +97,17 @@ bool Prefetcher::record_logged_reads(int process_id) {
   const auto found = logs_.find(process_id);
   if (found == logs_.end()) return false;
   bool has_fetched = false;
-  LogReader& reader = found->second;
   const auto record_hit = [&](FileId id, uint64_t offset, uint64_t length) {
-    const bool is_mapping = (length & AccessLog::kMappingFlag) != 0;
-    length &= ~AccessLog::kMappingFlag;
     if (get_inode_shard(id).value >= client_.node.layout.shard_count) return;
     const FileRef file = client_.cache.get_file(id);
     const uint64_t size = file->inode.attributes.size;
     if (!BlockCache::is_cacheable(client_, *file) || offset >= size || length == 0) return;
     length = std::min({length, size - offset, client_.node.budget.block_cache_bytes});
-    const ByteRange range{offset, offset + length};
-    if (is_mapping) {
-      if (std::exchange(reader.mapped_file, id) != id) reader.mapped_ranges.clear();
-      if (reader.mapped_ranges.size() < kMaxMappedRangeCount) reader.mapped_ranges.push_back(range);
-      reader.unmapped_count = 0;
-    } else {
-      ++reader.unmapped_count;
-      has_fetched |= client_.blocks.record_hit(client_, *file, range, make_scope());
-    }
-    has_fetched |= predict_reads(process_id, *file, range);
+    has_fetched |=
+        client_.blocks.record_hit(client_, *file, {offset, offset + length}, make_scope());
+    has_fetched |= predict_reads(process_id, *file, {offset, offset + length});
   };
+  LogReader& reader = found->second;
   reader.index = reader.log->read_entries(reader.index, record_hit);
   return has_fetched;
 }
@@ -138,49 +124,31 @@ bool Prefetcher::predict_reads(int process_id, const FileState& file, ByteRange 
   if (has_fetched)
     client_.node.executor.spawn(list_directory(*output.listed_directory, output.small_file_limit));
   for (Prediction& prediction : output.predictions)
-    has_fetched |= start_prefetch(std::move(prediction), process_id);
+    has_fetched |= start_prefetch(std::move(prediction), logs_.contains(process_id));
   return has_fetched;
 }
 
-bool Prefetcher::start_prefetch(Prediction prediction, int process_id) {
+bool Prefetcher::start_prefetch(Prediction prediction, bool is_for_client) {
   const FileRef file = find_predicted_file(prediction);
   if (file && BlockCache::is_cacheable(client_, *file) &&
       !pending_lookups_.contains(prediction.key)) {
-    return prefetch_file(*file, prediction, process_id, make_scope());
+    return prefetch_file(*file, prediction, is_for_client, make_scope());
   }
   if (task_count_ > client_.node.budget.block_cache_bytes / kTableBytesPerTask) return false;
   ++task_count_;
-  client_.node.executor.spawn(look_up_prediction(std::move(prediction), process_id));
+  client_.node.executor.spawn(look_up_prediction(std::move(prediction), is_for_client));
   return true;
 }
 
-/// `file` is cacheable.
-bool Prefetcher::prefetch_file(const FileState& file, const Prediction& prediction, int process_id,
-                               RequestScope scope) {
-  const bool has_fetched = client_.blocks.prefetch_ranges(client_, file, prediction.ranges,
-                                                          prediction.is_streamed, scope);
-  const auto reader = logs_.find(process_id);
-  if (reader != logs_.end())
-    prepare_client(file.inode.attributes, prediction.ranges, reader->second);
-  return has_fetched;
-}
-
-/// Has the front end prepare what the process of `reader` needs besides the bytes of `ranges`.
-void Prefetcher::prepare_client(const Attributes& file, const RangeList& ranges,
-                                const LogReader& reader) {
+/// `file` is cacheable. A prediction `is_for_client` if its process has a session.
+bool Prefetcher::prefetch_file(const FileState& file, const Prediction& prediction,
+                               bool is_for_client, RequestScope scope) {
   CachedHandles* const handles = client_.cache.get_cached_handles();
-  if (handles == nullptr || file.size == 0) return;
-  handles->prepare_open(file.id, file.version);
-  if (reader.unmapped_count > kMaxUnmappedCount) return;
-  RangeList mapped_ranges;
-  for (const ByteRange& range : ranges) {
-    const auto overlaps_range = [&](ByteRange mapped) {
-      return mapped.begin < range.end && range.begin < mapped.end;
-    };
-    if (range.begin < file.size && std::ranges::any_of(reader.mapped_ranges, overlaps_range))
-      mapped_ranges.push_back({range.begin, std::min(range.end, file.size)});
-  }
-  if (!mapped_ranges.empty()) handles->prepare_mapping(file.id, mapped_ranges);
+  const Attributes& attributes = file.inode.attributes;
+  if (is_for_client && handles != nullptr && attributes.size > 0)
+    handles->prepare_open(attributes.id, attributes.version);
+  return client_.blocks.prefetch_ranges(client_, file, prediction.ranges, prediction.is_streamed,
+                                        scope);
 }
 
 void Prefetcher::set_wake_index(int process_id, bool has_fetched) {
@@ -199,7 +167,7 @@ FileRef Prefetcher::find_predicted_file(const Prediction& prediction) {
                                      : client_.cache.get_file(prediction.file);
 }
 
-Task<> Prefetcher::look_up_prediction(Prediction prediction, int process_id) {
+Task<> Prefetcher::look_up_prediction(Prediction prediction, bool is_for_client) {
   const RequestScope scope = make_scope();
   FileRef file;
   if (const auto other = pending_lookups_.find(prediction.key); other != pending_lookups_.end()) {
@@ -221,7 +189,7 @@ Task<> Prefetcher::look_up_prediction(Prediction prediction, int process_id) {
     if (file->inode.attributes.is_importing)
       std::ignore = co_await demand_ranges(client_, *file, prediction.ranges, scope);
     if (BlockCache::is_cacheable(client_, *file))
-      prefetch_file(*file, prediction, process_id, scope);
+      prefetch_file(*file, prediction, is_for_client, scope);
   }
   --task_count_;
 }

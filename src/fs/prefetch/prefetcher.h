@@ -38,9 +38,6 @@ class Prefetcher {
     AccessLog* log = nullptr;
     uint64_t index = 0;
     uint64_t last_awaited_index = 0;  ///< No doorbell is requested for a later entry.
-    FileId mapped_file;               ///< Of the last entries with `AccessLog::kMappingFlag`.
-    RangeList mapped_ranges;
-    uint64_t unmapped_count = 0;  ///< Of the entries since then.
   };
 
   struct PendingLookup {
@@ -51,14 +48,13 @@ class Prefetcher {
   /// These return whether they have started a request.
   bool record_logged_reads(int process_id);
   bool predict_reads(int process_id, const FileState& file, ByteRange range);
-  bool start_prefetch(Prediction prediction, int process_id);
-  bool prefetch_file(const FileState& file, const Prediction& prediction, int process_id,
+  bool start_prefetch(Prediction prediction, bool is_for_client);
+  bool prefetch_file(const FileState& file, const Prediction& prediction, bool is_for_client,
                      RequestScope scope);
 
-  void prepare_client(const Attributes& file, const RangeList& ranges, const LogReader& reader);
   void set_wake_index(int process_id, bool has_fetched);
   FileRef find_predicted_file(const Prediction& prediction);
-  Task<> look_up_prediction(Prediction prediction, int process_id);
+  Task<> look_up_prediction(Prediction prediction, bool is_for_client);
   Task<Result<FileRef>> fetch_with_lookup(const Prediction& prediction, RequestScope scope);
   Task<> list_directory(FileId directory, uint32_t small_file_limit);
   RequestScope make_scope() const;

@@ -39,9 +39,9 @@ int drop_unused_pages(int descriptor, uint64_t offset) {
 
 }  // namespace
 
-Status NodePages::start_threads(int root, int id_directory) {
+Status NodePages::start_threads(int root) {
   root_ = root;
-  return threads_.start_threads({root, id_directory}, [] { return 0; });
+  return threads_.start_threads({root}, [] { return 0; });
 }
 
 Task<Result<ReadResult>> NodePages::read_pages(NodePointer node, uint64_t offset, uint64_t length) {

@@ -24,8 +24,8 @@ class NodePages {
         nodes_(nodes),
         threads_(executor) {}
 
-  /// `root` is a descriptor of the mount. The threads keep `id_directory` too.
-  Status start_threads(int root, int id_directory);
+  /// `root` is a descriptor of the mount.
+  Status start_threads(int root);
 
   /// Returns whether `thread` is one that opens nodes by their ids. Its READ requests
   /// must fail, and its others get `ReadNode::size`. Thread-safe.

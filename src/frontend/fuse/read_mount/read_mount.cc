@@ -8,7 +8,6 @@
 #include "frontend/fuse/mount/session.h"
 #include "frontend/fuse/operations/lock_conversion.h"
 #include "frontend/fuse/read_mount/name_prefetcher.h"
-#include "frontend/fuse/read_mount/page_prefetcher.h"
 #include "frontend/fuse/read_mount/read_operations.h"
 #include "fs/api/client_memory.h"
 #include "fs/api/posix_attributes.h"
@@ -36,12 +35,11 @@ class ReadSession final : public ReadMount {
         pages_(components.executor, components.file_system, components.file_cache,
                components.page_cache, notifier_, nodes_),
         operations_(components.file_system, components.page_cache, nodes_, pages_),
-        names_(components.executor, nodes_, pages_.get_threads(), root_.get()),
-        page_prefetcher_(components.executor, pages_.get_threads(), id_directory_.get()) {}
+        names_(components.executor, nodes_, pages_.get_threads(), root_.get()) {}
 
   Status start_session(MountDescriptors& descriptors) {
     RETURN_IF_ERROR(notifier_.start_threads(descriptors.notifier_pipe));
-    RETURN_IF_ERROR(pages_.start_threads(root_.get(), id_directory_.get()));
+    RETURN_IF_ERROR(pages_.start_threads(root_.get()));
     ASSIGN_OR_RETURN(session_,
                      create_session(std::move(descriptors.read.device), make_callbacks(), this));
     return channel_.start_reading();
@@ -67,12 +65,6 @@ class ReadSession final : public ReadMount {
   }
 
   void prepare_open(FileId file, uint64_t version) override { names_.add_file(file, version); }
-
-  void prepare_mapping(FileId file, std::span<const ByteRange> ranges) override {
-    page_prefetcher_.add_ranges(file, ranges);
-  }
-
-  bool has_thread(int thread) const override { return pages_.has_thread(thread); }
 
   Task<> close_idle_handles(FileId file) override { return nodes_.close_idle_nodes(file); }
 
@@ -241,7 +233,6 @@ class ReadSession final : public ReadMount {
   NodePages pages_;
   ReadOperations operations_;
   NamePrefetcher names_;
-  PagePrefetcher page_prefetcher_;
 };
 
 }  // namespace
