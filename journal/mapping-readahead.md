@@ -28,6 +28,11 @@ common. Such pages have no readahead mark, so the kernel adds nothing, and a wro
 | Refusing the kernel's last window | The daemon never learns whether an answered READ was used |
 | One descriptor for all processes of a node, by `pidfd_getfd` | It would save the OPEN and RELEASE, but needs the right to trace the daemon |
 
+## The first mapping of a file
+
+Its OPEN had a private thread load the kernel's size, a third of the first pass's requests. Now the daemon only makes the kernel ignore earlier replies, and the
+library compares the kernel's size with the mirror's. If they differ it opens again, with the load. Any other open loads the size as before.
+
 ## Mappings with `O_RDWR`
 
 A slab woke the daemon's threads 36 times, mostly for private threads that measured the kernel's size or searched `/proc`.

@@ -44,6 +44,7 @@ read mount had users that the library did not know. Now it has none. The library
 | The temporary number's close releases record locks | The open has marker flags, and the daemon ignores its first FLUSH | |
 | A direct system call has locked the description | An `F_OFD_GETLK` of a reserved byte names the description to the daemon. Such a descriptor stays | Moving it would end the lock early |
 
+After a `flock` or `fdopen`, the next open uses the main mount at once, so HDF5 moves only its first file.
 A move costs the path's lookups twice and four further requests, once. `sendmsg` now affects only the descriptors that it passes; before, each
 message on a Unix socket ended all of a process's fast paths.
 

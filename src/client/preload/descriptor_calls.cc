@@ -136,6 +136,7 @@ MAYFLY_ALIAS(fcntl64, fcntl);
 
 /// A stream reads and closes its descriptor through calls inside libc.
 MAYFLY_INTERPOSE(FILE*, fdopen, int descriptor, const char* mode) {
+  expect_move(descriptor);
   move_or_pin_descriptor(descriptor);
   run_in_scope(is_tracked(descriptor), [&] { release_descriptor(descriptor); });
   return next_fdopen(descriptor, mode);

@@ -191,6 +191,17 @@ void move_linked_descriptor(const char* path) {
     move_descriptor(descriptor);
 }
 
+void move_relative_descriptors() {
+  for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
+    bool is_relative = false;
+    run_in_scope(is_movable(descriptor), [&] {
+      const std::lock_guard lock(get_entry(descriptor).mutex);
+      is_relative = origins[descriptor].directory == AT_FDCWD && origins[descriptor].path[0] != '/';
+    });
+    if (is_relative) move_descriptor(descriptor);
+  }
+}
+
 int duplicate_movable_descriptor(int source, absl::FunctionRef<int()> duplicate) {
   const std::lock_guard move_lock(move_mutex);
   DescriptorEntry& entry = get_entry(source);

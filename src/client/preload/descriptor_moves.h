@@ -39,6 +39,9 @@ void move_or_pin_descriptor(int descriptor);
 /// Moves the descriptor, if any, whose link in /proc or /dev/fd the argument `path` may name.
 void move_linked_descriptor(const char* path);
 
+/// Moves the descriptors whose paths are relative to the working directory, before that changes.
+void move_relative_descriptors();
+
 /// Returns the result of `duplicate()`, which duplicates `source`, and tracks it. Fails with
 /// `kUseMount`, without an effect, unless both descriptors can be movable. If `duplicate` names the
 /// new number, that must be trackable. Needs a `CallScope`.

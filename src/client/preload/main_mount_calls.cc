@@ -84,6 +84,16 @@ MAYFLY_INTERPOSE_ALL_VERSIONS(char*, realpath, "GLIBC_2.3", const char* path, ch
   return next_realpath(path, buffer);
 }
 
+MAYFLY_INTERPOSE(int, chdir, const char* path) {
+  move_relative_descriptors();
+  return next_chdir(path);
+}
+
+MAYFLY_INTERPOSE(int, fchdir, int directory) {
+  move_relative_descriptors();
+  return next_fchdir(directory);
+}
+
 MAYFLY_MOVE_NAMED(int, fchmodat, (directory, path, mode, flags), mode_t mode, int flags)
 MAYFLY_MOVE_NAMED(int, fchownat, (directory, path, user, group, flags), uid_t user, gid_t group,
                   int flags)

@@ -15,6 +15,15 @@ namespace {
 
 /// A close must release such locks, which that of a descriptor of the read mount does not.
 constinit std::atomic<bool> uses_record_locks = false;
+constinit std::atomic<bool> is_move_expected = false;
+
+bool has_mirrored_size(int descriptor, const client::Connection& connection, FileId file) {
+  struct statx status = {};
+  const int result = call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+                                 STATX_SIZE, &status);
+  const std::optional<ipc::AttributeEntry> mirrored = connection.get_mirror().find_attributes(file);
+  return result == 0 && mirrored && mirrored->size == status.stx_size;
+}
 
 }  // namespace
 
@@ -30,6 +39,7 @@ std::optional<int> try_open_on_read_mount(int directory, const char* path, int f
   }
   // Another library's `mmap` would map the read mount.
   if (!file || !is_mmap_intercepted()) return std::nullopt;
+  if (is_move_expected && is_move_expected.exchange(false)) return std::nullopt;
   ::pthread_testcancel();
   int descriptor = -1;
   const std::optional<client::MountedFile> opened = open_on_read_mount(*file, flags, descriptor);
@@ -49,13 +59,27 @@ int open_main_descriptor(int descriptor) {
   if (!file || !client::is_read_mount_device(file->device) || !client::CallScope::is_available())
     return -1;
   const client::Connection* const connection = client::connect_to_device(file->device);
-  return connection == nullptr
-             ? -1
-             : connection->get_read_mount().open_on_main_mount(decode_inode_number(file->inode),
-                                                               ipc::kMappingOpenFlags | O_CLOEXEC);
+  if (connection == nullptr) return -1;
+  const FileId id = decode_inode_number(file->inode);
+  const auto open_file = [&](int flags) {
+    return connection->get_read_mount().open_on_main_mount(
+        id, ipc::kMappingOpenFlags | O_CLOEXEC | flags);
+  };
+  const int opened = open_file(ipc::kClientChecksSizeFlag);
+  if (opened < 0 || has_mirrored_size(opened, *connection, id)) return opened;
+  const int reopened = open_file(0);
+  call_kernel(SYS_close, opened);
+  return reopened;
+}
+
+void expect_move(int descriptor) {
+  if (is_tracked(descriptor) &&
+      (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY)
+    is_move_expected = true;
 }
 
 bool prepare_flock(int descriptor) {
+  expect_move(descriptor);
   if (move_descriptor(descriptor)) return true;
   errno = ENOLCK;
   return false;

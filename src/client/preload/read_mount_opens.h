@@ -17,6 +17,10 @@ std::optional<int> try_open_on_read_mount(int directory, const char* path, int f
 /// `descriptor` is not on a read mount.
 int open_main_descriptor(int descriptor);
 
+/// Precedes a call that needs the main mount. A program such as HDF5 makes it for each file, and a
+/// move costs more than an open there. So after a read-only `descriptor`, the next open uses it.
+void expect_move(int descriptor);
+
 /// The read mount does not learn of a close, so these move `descriptor` before a lock call. They
 /// return false, with errno ENOLCK, if that has failed.
 bool prepare_flock(int descriptor);

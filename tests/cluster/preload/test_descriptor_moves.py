@@ -302,6 +302,12 @@ def read_link_in_directory(descriptor):
     assert link == os.path.abspath("tree/file")
 
 
+def read_link_after_chdir(descriptor):
+    path = os.path.abspath("tree/file")
+    os.chdir("/")
+    assert os.readlink(get_link(descriptor)) == path
+
+
 def query_mount_flags(descriptor):
     assert os.fstatvfs(descriptor).f_flag == os.statvfs("tree/file").f_flag
 
@@ -322,9 +328,17 @@ def change_mode_of_replaced_file(descriptor):
 @pytest.mark.parametrize("check", [
     write_through_link, change_mode_through_link, link_through_link, change_owner_by_empty_path,
     resolve_link, read_link_in_directory, query_mount_flags, set_extended_attribute,
-    change_mode_of_replaced_file])
+    change_mode_of_replaced_file, read_link_after_chdir])
 def test_call_has_the_result_of_the_main_mount(client, check):
     client.call(check, client.call(open_on_read_mount))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the library keeps the old path")
+def test_link_follows_a_rename(paths, client):
+    with require_success():
+        descriptor = client.call(open_on_read_mount)
+        client.call(os.rename, "tree/file", "tree/new")
+    assert client.call(os.readlink, get_link(descriptor)) == str(paths[0].with_name("new"))
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the read mount names files by id")
@@ -332,3 +346,30 @@ def test_other_process_sees_the_path(paths, client):
     with require_success():
         link = f"/proc/{client.call(os.getpid)}/fd/{client.call(open_on_read_mount)}"
     assert os.readlink(link) == str(paths[0])
+
+
+def open_with_and_without_locks():
+    descriptors = [open_on_read_mount()]
+    for _ in range(2):
+        fcntl.flock(descriptors[-1], fcntl.LOCK_SH)
+        descriptors.append(os.open("tree/file", os.O_RDONLY))
+        assert not is_on_read_mount(descriptors[-1])
+    return is_on_read_mount(os.open("tree/file", os.O_RDONLY))
+
+
+def test_open_after_a_lock_needs_no_move(client):
+    assert client.call(open_with_and_without_locks)
+
+
+def map_whole_file():
+    with open(open_on_read_mount(), "rb") as file:
+        with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            return mapping[:]
+
+
+def test_mapping_has_the_size_of_a_file_that_has_grown_since_its_last_lookup(paths, client):
+    assert client.call(map_whole_file) == CONTENTS
+    # A writable open ends the retention of the closed file. The kernel keeps its inode and size.
+    write_file(paths[0], b"", "r+b")
+    write_file(paths[2], CONTENTS, "ab")
+    assert client.call(map_whole_file) == 2 * CONTENTS

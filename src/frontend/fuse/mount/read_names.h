@@ -17,6 +17,11 @@ namespace mayfly::ipc {
 /// releases no `fcntl` lock.
 inline constexpr int kMappingOpenFlags = O_RDONLY | O_ASYNC | O_APPEND | O_DSYNC | O_NOFOLLOW;
 
+/// Added to those, it spares the daemon its check of the kernel's size of an unchanged file. The
+/// caller must compare that size with the mirror's, and open again without the flag unless they are
+/// equal.
+inline constexpr int kClientChecksSizeFlag = O_NONBLOCK;
+
 /// The flags of an open whose description replaces one of the read mount; F_SETFL then clears them.
 /// The close of its temporary number, which is its first, releases no `fcntl` lock.
 inline constexpr int kMoveOpenFlags = O_RDONLY | O_APPEND | O_NOATIME | O_NONBLOCK;

@@ -325,6 +325,7 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
       .is_append = is_append,
       .is_direct = uses_direct_reads_ || has_direct_writes || is_requested_direct,
       .is_for_mapping = has_open_flags(flags, ipc::kMappingOpenFlags),
+      .has_size_check = has_open_flags(flags, ipc::kMappingOpenFlags | ipc::kClientChecksSizeFlag),
       .is_moving = has_open_flags(flags, ipc::kMoveOpenFlags) &&
                    is_open_on_read_mount_(opened.attributes.id)};
   files_.emplace(file.handle.value, file);

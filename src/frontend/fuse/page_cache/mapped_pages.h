@@ -22,6 +22,7 @@ struct KernelFile {
   bool is_append = false;       ///< It was opened with O_APPEND.
   bool is_direct = false;       ///< `read` and `write` bypass the page cache.
   bool is_for_mapping = false;  ///< It was opened with `ipc::kMappingOpenFlags`.
+  bool has_size_check = false;  ///< And with `ipc::kClientChecksSizeFlag`.
   bool is_moving = false;       ///< It was opened with `ipc::kMoveOpenFlags`, and has had no FLUSH.
 };
 

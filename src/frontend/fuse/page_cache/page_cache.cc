@@ -68,6 +68,11 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   FilePointer& slot = files_[file.id];
   if (!slot) {
     slot = std::make_shared<CachedFile>(attributes);
+    if (file.has_size_check && !attributes.has_writer &&
+        executor_.get_time() >= get_forced_reply_deadline(file.id)) {
+      pages_.invalidate_attributes(file.id);  // No earlier reply changes the size after the check.
+      slot->is_quiescent = slot->is_size_assumed = true;
+    }
   } else if (slot->handles.empty() && !end_retention(*slot, attributes)) {
     // The kernel adopts the replies since the last close, and may not have applied all of them.
     pages_.invalidate_attributes(file.id);
@@ -75,6 +80,8 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
     slot->confirmed_size.reset();
   }
   CachedFile& cached = *slot;
+  if (!file.has_size_check && std::exchange(cached.is_size_assumed, false))
+    cached.is_quiescent = false;
   // A writer can change pages without changing the version.
   if (cached.read_write_count == 0 &&
       (file.is_writable || (cached.has_pages && cached.validated.has_writer))) {

@@ -242,9 +242,10 @@ class PageCache {
     bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
     bool has_cached_write = false;      ///< In progress; its caller holds the inode lock.
     bool was_loaded = false;
-    bool may_shrink = false;            ///< The kernel may lower its size at an unknown time.
-    bool is_raising_size = false;       ///< In `try_raise_size`.
-    bool has_overdue_reply = false;     ///< The kernel may apply a forced reply at any time.
+    bool is_size_assumed = false;    ///< `is_quiescent` holds only for files with `has_size_check`.
+    bool may_shrink = false;         ///< The kernel may lower its size at an unknown time.
+    bool is_raising_size = false;    ///< In `try_raise_size`.
+    bool has_overdue_reply = false;  ///< The kernel may apply a forced reply at any time.
     bool has_pinned_last_page = false;  ///< `drop_padding` has timed out before.
     bool needs_link_count = false;      ///< `repair_link_count` holds the inode lock.
     bool is_quiescent = false;          ///< `validated` has no writer, and the kernel has its size.
