@@ -54,3 +54,7 @@ On an idle VM, in turn, two runs each of the main job and one of `benchmarks.nod
 
 Pieces of 1 MiB, padding the frame's header to a cache line, and more connections changed nothing clearly. `read-intermediates` now keeps 23 cores
 busy. Its three copies and the checksum are 3.5 of 8.7 processor seconds, and TCP needs the two in the kernel.
+
+The checksums of a large read from the node's own copy ran on the polling thread, about 130 µs for each MiB. They now run on a bulk thread, for the reason
+that [copies do](data-path.md#small-operations-beside-bulk-traffic). Two pairs of runs at a load of 110 showed no difference in the p99 of small reads (6.0 and 5.0 ms
+without, 8.1 and 5.0 with), so the gain is unproven. That p99 is no longer comparable with its median, which prefetching has lowered to 28 µs.

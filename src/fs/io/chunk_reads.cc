@@ -16,9 +16,12 @@ constexpr uint32_t kDiversionInterval = 8;
 Task<Status> read_chunk(Client& client, ShardId shard, FileRange range, RequestScope scope,
                         BlockList& blocks, bool accepts_refusal = false);
 
-Task<bool> are_blocks_intact(const BlockList& blocks, FileRange range) {
+/// Received blocks are in the cache of the calling bulk thread. A local reply arrives on the thread
+/// that serves small requests, which must not wait for its checksums.
+Task<bool> are_blocks_intact(const BlockList& blocks, FileRange range, bool is_local) {
   bool is_intact = are_blocks_within(blocks, range.begin, range.end);
-  co_await RunUnlocked([&] { is_intact = is_intact && verify_blocks(blocks); });
+  co_await RunUnlocked([&] { is_intact = is_intact && verify_blocks(blocks); },
+                       is_local && range.end - range.begin >= 2 * kMinBulkBytes);
   co_return is_intact || is_bug_planted("reader_skips_checksums");
 }
 
@@ -42,7 +45,8 @@ Task<Status> read_chunk(Client& client, ShardId shard, FileRange range, RequestS
     if (reply.get_code() == EMSGSIZE)
       co_return co_await read_halves(client, shard, range, scope, blocks);
     CO_ASSIGN_OR_RETURN(blocks, std::move(reply));
-    if (co_await are_blocks_intact(blocks, range)) co_return {};
+    const NodeId primary = client.node.get_view().get_assignment(shard).primary.node;
+    if (co_await are_blocks_intact(blocks, range, primary == client.node.get_self())) co_return {};
   }
   co_return make_error(EIO, "checksum mismatch in file {} between offsets {} and {}", range.file,
                        range.begin, range.end);
@@ -72,11 +76,12 @@ Task<bool> read_backup(const NodeContext& node, ReadSettledData request, Request
                        BlockList& blocks) {
   const ShardAssignment& assignment = node.get_view().get_assignment(request.shard);
   if (assignment.state != ShardState::kProtected) co_return false;
+  const bool is_local = assignment.backup.node == node.get_self();
   Result<BlockList> reply = co_await node.endpoint.call(
       assignment.backup.node, request,
       {scope.deadline.get_earliest_time(),
        get_flow(request.shard, request.range.end - request.range.begin)});
-  if (!reply || !co_await are_blocks_intact(*reply, request.range)) co_return false;
+  if (!reply || !co_await are_blocks_intact(*reply, request.range, is_local)) co_return false;
   blocks = *std::move(reply);
   co_return true;
 }
