@@ -79,3 +79,6 @@ Two daemons and 16 writers (`benchmarks.node_limit`, reused memory, one run each
 
 So hand-offs and the executor, not bytes, bound them. A write below 256 KiB is now copied on the thread that has received it: handing 128 KiB to a
 bulk thread took 118 µs, and without that the rate was 1.77 GB/s.
+
+`fio` opens its files with `O_RDWR`. For such a descriptor a page may be locked, so the kernel's size is raised on a further thread. That step and
+the rest of the front end took 530, 190 and 150 µs of the three calls. Not built: raising the size only after the last piece of a long write.
