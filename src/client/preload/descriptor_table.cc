@@ -18,11 +18,13 @@ constinit std::atomic<int> descriptor_limit;
 /// Guards the offsets of the entries that have `has_duplicate`, whose own mutexes differ.
 constinit client::Mutex duplicate_offset_mutex;
 
+/// `std::unique_lock` can throw, which needs the C++ runtime.
+using OptionalLock = std::optional<std::lock_guard<client::Mutex>>;
+
 /// Needs `entry.mutex`.
-std::unique_lock<client::Mutex> lock_duplicate_offset(const DescriptorEntry& entry) {
-  if (!entry.has_duplicate) return {};
-  duplicate_offset_mutex.lock();
-  return {duplicate_offset_mutex, std::adopt_lock};
+OptionalLock lock_duplicate_offset(const DescriptorEntry& entry) {
+  if (!entry.has_duplicate) return std::nullopt;
+  return OptionalLock(std::in_place, duplicate_offset_mutex);
 }
 
 /// The child uses the descriptors that it inherits through the mount.
