@@ -84,3 +84,25 @@ The table above includes these two changes. They were timed together, with one p
 
 The mutexes of the store's heap and of the page arena now spin before they sleep. With 64 writers the server's home thread had slept on the first,
 at 4.6 of its 31 µs for each write.
+
+## What it costs
+
+Three daemons with four I/O threads, on a machine with a load of about 100.
+
+| | One partition | Three |
+|---|---|---|
+| An idle daemon: ms of processor time a second | 4.0, 4.3, 6.4 | 4.7, 4.8, 5.1 |
+| Its sleeps a second; its descriptors | 60; 92 | 60; 98 |
+| On four cores beside 8 busy processes: thousand writes of 16 KiB a second | 0.9, 1.2, 3.7 | 2.8, 3.7, 4.1 |
+| The same beside 16, one run | 1.5 | 0.4 |
+| Evictions in those runs | 0 | 0 |
+
+A daemon with one I/O thread has one partition. Under that load it is also the faster one: two daemons stored 10,700 to 17,900 writes of 16 KiB a second
+with one thread each, 9,500 to 10,700 with four threads, and 7,600 to 17,500 with four threads and partitions.
+
+Each callback of membership stops both partitions. On the leader of a large store that is one stop for each renewal; its cost was not measured.
+
+## Tests
+
+Even seeds of the simulator have partitions. So did, once, the simulated unit tests of `replication`, `fs`, `metadata`, `ipc`, `s3` and `staging`. Four failed,
+none for a wrong result: one reads the store from the client's executor, and three depend on the timing of their fixed seed.

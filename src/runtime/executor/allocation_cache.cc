@@ -9,6 +9,8 @@
 
 #include <absl/base/config.h>
 
+#include "base/units.h"
+
 namespace mayfly {
 
 /// A *batch* is a list of these.
@@ -35,7 +37,7 @@ constexpr size_t get_class_index(size_t size) {
 }
 
 constexpr size_t kMaxBatchBlockCount = 32;
-constexpr size_t kMaxBatchBytes = 16 * 1024;
+constexpr size_t kMaxBatchBytes = 16 * kKiB;
 
 void free_batch(FreeBlock* batch) {
   while (batch != nullptr) std::free(std::exchange(batch, batch->next));
