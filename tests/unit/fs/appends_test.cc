@@ -315,8 +315,10 @@ TEST(AppendTest, StoredAppendWithoutAReplyIsNotRepeatedAfterAHoleWasPunchedOverI
     if (replaces_primary) log.cluster.crash_and_evict(kOtherShard.primary);
     log.cluster.run_for(kGracePeriod + 10s);
     // Concurrent writes use new retry slots, which makes the primary erase finished results.
+    constexpr size_t kWriteCount = 64;
     std::vector<Future<Empty>> writes;
-    for (uint64_t index = 0; index < 64; ++index)
+    writes.reserve(kWriteCount);
+    for (size_t index = 0; index < kWriteCount; ++index)
       writes.push_back(log.cluster.observer.write_file(log.observer_handle, log.offset + 4, "22"));
     for (const auto& write : writes) write.get();
     log.cluster.rejoin_node(kClient);
