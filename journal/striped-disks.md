@@ -28,7 +28,15 @@ ext4 on loop devices that a cgroup limits to 100 MiB/s of writes and 150 of read
 | 3, 1 | 10.21 | 1.32 | 3.27 | 1.31 |
 | 1, 1, 1, 1 | 3.54 | 3.81 | 1.56 | 2.76 |
 
-The read phase includes the fifth of the data that is in RAM, which no disk speeds up. File systems of 48 and 160 MiB are filled to over 90% of
+The speed-up of two equal disks after the changes, in three runs each:
+
+| Limits of a disk, MiB/s | Write | Read |
+|---|---|---|
+| 60 for writes, 90 for reads | 1.84, 1.97, 1.95 | 1.27, 1.78, 1.67 |
+| 120 and 60, with eight times the RAM | 1.75, 1.79, 1.77 | 1.92, 1.88, 1.98 |
+
+Each direction passes 1.8 where its limit is 60 MiB/s. At higher limits the busy processors and the link count too, as does the fifth of the reads that come from RAM.
+File systems of 48 and 160 MiB are filled to over 90% of
 their summed free space with `--disk 95%`, and the loss of one of two disks followed by a crash loses nothing; both are tests. Physical SSDs have not been measured.
 
 Striping equally until the smaller disk is full, as RAID 0 does (reasoned about only), would give unequal disks of equal speed their summed rate at first.
