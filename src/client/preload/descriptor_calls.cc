@@ -75,6 +75,38 @@ unsigned close_known_descriptors(unsigned first, unsigned last) {
   return next;
 }
 
+/// Precedes the system call `number`, which the kernel serves.
+void prepare_descriptors(long number, const long* arguments) {
+  switch (number) {
+    case SYS_fchmod:
+    case SYS_fchown:
+    case SYS_fdatasync:
+    case SYS_fsync:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_utimensat:
+      move_descriptor(static_cast<int>(arguments[0]));
+      break;
+    case SYS_copy_file_range:
+    case SYS_splice:
+    case SYS_sendfile:
+      add_offset_user(static_cast<int>(arguments[number == SYS_sendfile ? 1 : 2]));
+      [[fallthrough]];
+    case SYS_dup:
+    case SYS_lseek:
+    case SYS_preadv2:
+    case SYS_read:
+    case SYS_readv:
+    case SYS_pwritev2:
+    case SYS_write:
+    case SYS_writev:
+      add_offset_user(static_cast<int>(arguments[0]));
+      break;
+    default:
+      break;
+  }
+}
+
 }  // namespace
 
 MAYFLY_INTERPOSE(int, close, int descriptor) {
@@ -186,38 +218,16 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
     case SYS_flock:
       if (!prepare_flock(get_integer(0))) return -1;
       break;
-    case SYS_fchmod:
-    case SYS_fchown:
-    case SYS_fdatasync:
-    case SYS_fsync:
-    case SYS_pread64:
-    case SYS_preadv:
-    case SYS_utimensat:
-      move_descriptor(get_integer(0));
-      break;
     case SYS_fcntl:
       if (!revalidate_for_lock(get_integer(0), get_integer(1), std::bit_cast<void*>(values[2])))
         return -1;
-      [[fallthrough]];
-    case SYS_copy_file_range:
-    case SYS_dup:
-    case SYS_lseek:
-    case SYS_preadv2:
-    case SYS_read:
-    case SYS_readv:
-    case SYS_pwritev2:
-    case SYS_sendfile:
-    case SYS_splice:
-    case SYS_write:
-    case SYS_writev:
       add_offset_user(get_integer(0));
-      if (number == SYS_sendfile) add_offset_user(get_integer(1));
-      if (number == SYS_copy_file_range || number == SYS_splice) add_offset_user(get_integer(2));
       break;
     case SYS_inotify_add_watch:
       announce_watch(AT_FDCWD, std::bit_cast<const char*>(values[1]));
       break;
     default:
+      prepare_descriptors(number, values.data());
       break;
   }
   return libc_syscall(number, values[0], values[1], values[2], values[3], values[4], values[5]);

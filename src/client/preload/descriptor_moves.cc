@@ -25,6 +25,8 @@ constinit std::atomic<uint64_t> last_description_id = 0;
 
 /// Guards the set of a description's numbers. Only its holder may lock several entries.
 constinit client::Mutex move_mutex;
+/// Of the `LockedDescription`. A signal handler may have no stack for it.
+constinit std::array<bool, kMaxDescriptorCount> is_member = {};
 
 [[gnu::constructor]] void register_move_mutex_reset() {
   ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&move_mutex); });
@@ -43,7 +45,7 @@ class LockedDescription {
     }
     entry.mutex.unlock();
     for (int number = first_; number < end_; ++number)
-      is_member_[number] = id != 0 && try_lock_member(number, id);
+      is_member[number] = id != 0 && try_lock_member(number, id);
   }
 
   ~LockedDescription() {
@@ -56,11 +58,9 @@ class LockedDescription {
   LockedDescription(const LockedDescription&) = delete;
   LockedDescription& operator=(const LockedDescription&) = delete;
 
-  bool contains(int descriptor) const { return is_member_[descriptor]; }
-
   void visit_members(auto visit) const {
     for (int number = first_; number < end_; ++number) {
-      if (is_member_[number]) visit(number);
+      if (is_member[number]) visit(number);
     }
   }
 
@@ -78,7 +78,6 @@ class LockedDescription {
     return true;
   }
 
-  static constinit inline std::array<bool, kMaxDescriptorCount> is_member_ = {};
   int first_;
   int end_;
 };
@@ -138,7 +137,7 @@ bool move_description(int descriptor, bool pins_on_failure) {
   run_in_scope(is_movable(descriptor), [&] {
     const std::lock_guard lock(move_mutex);
     const LockedDescription description(descriptor);
-    if (!description.contains(descriptor)) return;
+    if (!is_member[descriptor]) return;
     if (may_hold_lock(descriptor)) return pin_description(description);
     if (replace_description(descriptor, description)) return;
     if (pins_on_failure) return pin_description(description);
@@ -185,7 +184,7 @@ void move_linked_descriptor(const char* path) {
   const std::string_view text = client::read_path_argument(path);
   const size_t name_offset = text.rfind('/') + 1;
   // A name alone may be relative to such a directory.
-  if (name_offset != 0 && !std::string_view(text.data(), name_offset).ends_with("fd/")) return;
+  if (name_offset != 0 && !text.substr(0, name_offset).ends_with("fd/")) return;
   int descriptor = -1;
   if (std::from_chars(text.begin() + name_offset, text.end(), descriptor).ptr == text.end())
     move_descriptor(descriptor);

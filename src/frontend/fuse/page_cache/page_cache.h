@@ -323,6 +323,8 @@ class PageCache {
   Task<Result<Attributes>> fetch_latest_attributes(Attributes& attributes, uint64_t kernel_size);
   Task<Result<bool>> try_update_size(CachedFile& cached, Attributes attributes,
                                      uint64_t call_serial);
+  void confirm_size(CachedFile& cached, const KernelAttributes& kernel,
+                    const Attributes& attributes);
   Task<Result<KernelAttributes>> recall_kernel_attributes(CachedFile& cached,
                                                           Attributes attributes);
   Task<Result<uint64_t>> drop_padding(CachedFile& cached, uint64_t kernel_size);

@@ -406,11 +406,7 @@ Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes att
     if (cached.needs_link_count && kernel.link_count < attributes.link_count) return false;
     cached.is_quiescent = !cached.validated.has_writer && kernel.size == cached.validated.size &&
                           kernel.mode == attributes.mode && !cached.is_older_than(attributes);
-    cached.confirmed_size.reset();
-    if (kernel.size == attributes.size && cached.written_end <= kernel.size && !cached.may_shrink &&
-        !cached.has_cached_write && executor_.get_time() >= get_forced_reply_deadline(file)) {
-      cached.confirmed_size = {kernel, attributes.truncate_count};
-    }
+    confirm_size(cached, kernel, attributes);
     return attributes.size <= kernel.size && kernel.size <= max_size;
   };
   // At the first open, one load costs less than the descriptor for a measurement.
@@ -471,6 +467,16 @@ Task<Result<bool>> PageCache::try_update_size(CachedFile& cached, Attributes att
     CO_RETURN_IF_ERROR(co_await mapped_pages_.invalidate_pages({file, offset, offset + 1}));
   }
   co_return is_current(*kernel, loaded->size);
+}
+
+void PageCache::confirm_size(CachedFile& cached, const KernelAttributes& kernel,
+                             const Attributes& attributes) {
+  cached.confirmed_size.reset();
+  if (kernel.size == attributes.size && cached.written_end <= kernel.size && !cached.may_shrink &&
+      !cached.has_cached_write &&
+      executor_.get_time() >= get_forced_reply_deadline(attributes.id)) {
+    cached.confirmed_size = {kernel, attributes.truncate_count};
+  }
 }
 
 /// As `get_kernel_attributes`, but without a measurement if `attributes` have the confirmed size.
