@@ -66,6 +66,19 @@ Four daemons, 256 processes, one directory, files of 3,901 bytes; seconds, one r
 | No delay, 32 files a process: create, write, close | 4.76 | 2.65 |
 | Remove them | 1.48 | 1.27 |
 
+Few processes on a fast network gain nothing measurable. With 8 nodes, 16 processes and no delay, `mayfly-bench operations` gave these medians of
+three runs at a load average of 120, in thousands of files a second:
+
+| | Before | After | MooseFS |
+|---|---|---|---|
+| `create-empty` | 2.0 | 1.9 | 4.9 |
+| `remove-empty` | 3.3 | 4.3 | 7.3 |
+| `write-small` | 2.0 | 1.7 | 1.0 |
+| `remove-small` | 3.6 | 3.6 | 4.9 |
+
+On an idle machine the main job's removal took 0.09 s instead of 0.06 s (66544407 against 5a1c083e). The busy machine did not reproduce that, and
+the cause is not traced. One candidate is the announcement, which is a FUSE request of its own.
+
 Batching the mutations for one peer was not built. The 64 calls that a node now has in flight spread over 256 peers, so a batch would almost
 always hold one, and frames that do meet on a connection already share a system call.
 
