@@ -7,6 +7,7 @@
 #include <random>
 
 #include "metadata/protocol/records.h"
+#include "storage/disk.h"
 #include "storage/memory_budget.h"
 #include "support/simulation.h"
 
