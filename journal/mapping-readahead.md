@@ -43,10 +43,11 @@ A slab woke the daemon's threads 36 times, mostly for private threads that measu
 | `PageCache` remembers a size that both the file and the kernel have had, until anything can lower either | 4,243 private opens become 142, and 8,307 private lookups 4,239 |
 | The library lists its writable mappings in its session, so that their `close` needs no search | With the previous row: 9.2 and 9.0 s against 5.8 and 5.7 s. Not timed alone |
 
-The open of a file's only writer also made four calls in sequence. Two of them repeated what the registration's reply or the load of the size brings, and are gone.
-
-What remains is the protocol: 14 messages for a slab before that change, since each open registers a writer and recalls the other nodes. A store sends no
+What remains is the protocol: 14 messages for a slab, since each open registers a writer and recalls the other nodes. A store sends no
 request, so the record that reports a dead node's mappings must exist before it.
+
+A wrong guess: from the code, such an open seemed to fetch the attributes three more times, and a commit skipped two of them. But a file's only writer gets the
+delegation with its registration, so those calls send nothing. The commit's test passed without it, and it was reverted.
 
 ## A losing design: the daemon fills the page cache
 

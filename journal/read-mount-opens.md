@@ -64,4 +64,9 @@ The options before [moves](#moves) covered shared descriptors:
 A first design replaced each descriptor at its own `fcntl` lock. But `dup3` leaves a temporary number to close, and that close releases the record locks that the process
 holds through other descriptors, as two SQLite connections do. The first record lock still moves all descriptors, since a close must release it.
 
-A lock that bypasses the library keeps [the late end](bugs/client-read-mount-lock-ends-late.md). Shared `flock` locks are not in shared memory, so HDF5's lock costs an open on the main mount.
+A lock that bypasses the library keeps [the late end](bugs/client-read-mount-lock-ends-late.md). Shared `flock` locks are not in shared memory, so HDF5's lock costs an open on the main mount:
+a cached file took 239 µs with a move, against 14 µs on tmpfs. Such a lock would have to become a holder in the daemon at every loss of the delegation, and follow moves,
+mappings and revocations. The simulator covers none of the library's side, and a lock that ends early is worse than a slow one, so it was not built.
+
+`fopen` has no fast path either (153 µs against 17). stdio reads inside libc, where the library cannot serve or exclude it, and a stream from `fopencookie` lacks
+wide characters.

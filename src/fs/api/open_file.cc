@@ -151,8 +151,6 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     }
     // EROFS would tell the caller that the file still has its data.
     if (has_truncated) scope.is_refusable = false;
-    const bool is_new_writer = is_writable_ && !file_->get_activity().is_writer &&
-                               !file_->activity->is_changing_registration;
     CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, {}, scope)
                                               : hold_file(client_, *file_, scope)));
     if (is_writable_)
@@ -164,11 +162,8 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     }
     const auto get_attributes =
         options.ignores_size ? get_opening_attributes : get_current_attributes;
-    // The reply to this call's registration lacks only what other writers have not published.
-    Attributes attributes = file_->get_attributes();
-    if (!is_new_writer || attributes.has_several_writers) {
-      CO_ASSIGN_OR_RETURN(attributes, co_await get_attributes(client_, *file_, scope));
-    }
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await get_attributes(client_, *file_, scope));
     // A node that is registered already has sent no mutation, which an ended lease id would fail.
     const CallingProcess process = co_await CurrentProcess();
     CO_RETURN_IF_ERROR(check_lease(client_, process));

@@ -32,18 +32,6 @@ TEST_F(MessageCountTest, CreateSmallWriteAndFlushAreOneReplicatedRequestEach) {
   EXPECT_EQ(cluster.take_requests().size(), 2);
 }
 
-TEST_F(MessageCountTest, OnlyWriterGetsItsAttributesWithItsRegistration) {
-  const OpenOptions options = {.is_writable = true};
-  const FileHandle other =
-      cluster.observer.call(&FileSystem::open_file, file.id, options).get().handle;
-  cluster.observer.write_file(other, 100, "data").get();
-  cluster.observer.close_file(other).get();
-  cluster.run_for(1s);
-  cluster.take_requests();
-  EXPECT_EQ(client.call(&FileSystem::open_file, file.id, options).get().attributes.size, 104);
-  EXPECT_EQ(count_requests<GetInode>(cluster.take_requests()), 0);
-}
-
 TEST_F(MessageCountTest, UnlinkByTheOnlyHolderNeedsNoRecall) {
   client.load_file(file.name).get();
   cluster.take_requests();

@@ -89,8 +89,6 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   }
   cached.open_serial = ++serial_;
   const bool is_first_reader = (!file.is_writable || file.is_read_write) && !has_readers(file.id);
-  const bool will_load_size = !cached.was_loaded && !cached.is_quiescent && !cached.has_pages &&
-                              !cached.forced_reply && !is_emptied;
   cached.handles.push_back(file);
   if (file.is_read_write) {
     if (cached.read_write_count++ == 0) cached.has_unrecorded_pages = cached.has_pages;
@@ -109,9 +107,7 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   // No page may be read during `apply_external_extension`.
   if (is_first_reader && !cached.has_pages && cached.is_updating()) co_await cached.lock_updates();
   // This ends the deferrals of the nodes that have found no reader; see fs/cache/mount_updates.cc.
-  // A load of the size makes the same request.
-  if (is_first_reader && !will_load_size)
-    CO_RETURN_IF_ERROR(co_await file_system_.get_attributes(file.id));
+  if (is_first_reader) CO_RETURN_IF_ERROR(co_await file_system_.get_attributes(file.id));
   // The kernel uses its size for its pages, and for the descriptor's offset after an append.
   if (is_emptied || (!file.is_append && !has_readers(file.id))) co_return {};
   if (executor_.get_time() < get_forced_reply_deadline(file.id)) {
