@@ -112,6 +112,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
+- [A resumed job gets `ENOENT` for a new entry in a directory of earlier results](bugs/checkpoint-create-misses-earlier-parent.md)
 - [A commit lacks a closed or committed file whose appender has died](bugs/checkpoint-dead-appender-drops-file.md)
 - [The new file of a dead writer prevented the last commit](bugs/checkpoint-dead-log-writer-blocks-last-commit.md)
 - [A commit lacks a closed file that a dead writer has extended without `O_APPEND`](bugs/checkpoint-dead-writer-drops-extended-file.md)
@@ -159,6 +160,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
 - [A restart sets committed results aside if their name later gets another file type](bugs/checkpoint-later-file-hides-committed-directory.md)
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
+- [`tar` fails on a directory of earlier results](bugs/checkpoint-listing-changes-restored-directory.md)
 - [A resumed job that numbers a file from a listing replaces an earlier result](bugs/checkpoint-listing-omits-earlier-results.md)
 - [A `--log-dir` in the checkpoint's `ARCHIVE_DIR` prevents every restart](bugs/checkpoint-log-directory-blocks-restart.md)
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
@@ -204,6 +206,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A result that is removed after the marker can still miss its commit](bugs/checkpoint-removed-result-misses-commit.md)
 - [An empty directory that is renamed after the marker has neither name](bugs/checkpoint-renamed-empty-directory-is-lost.md)
 - [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
+- [A result that a resumed job has renamed is under neither name after a kill](bugs/checkpoint-renamed-result-vanishes-at-kill.md)
 - [Repeating an interrupted `recover --commit previous` selected the rejected commit](bugs/checkpoint-repeated-selection-is-undone.md)
 - [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
 - [The final report omitted an attempt that had neither a commit nor a report](bugs/checkpoint-report-omits-attempt-without-commit.md)
@@ -221,6 +224,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
+- [A result that returns with its size and mtime is never restored again](bugs/checkpoint-returned-result-is-not-restored.md)
 - [Without a marker, a commit lacks a renamed open file whose old name is reused](bugs/checkpoint-reused-name-drops-renamed-file.md)
 - [`recover --commit` left the changed files of the reverted commit in place](bugs/checkpoint-revert-keeps-changed-files.md)
 - [`recover` offered a revert that fails for an archive of an earlier release](bugs/checkpoint-revert-of-earlier-release-fails.md)

@@ -26,7 +26,7 @@ Each row is a wrong result that the plain idea would have added.
 | The kernel looks a name up before `mkdir`, `O_EXCL` and `RENAME_NOREPLACE` | On a hit in the index, the daemon reads the caller's system call. If that is hidden it restores: `EEXIST` is better than a loss |
 | `rm f; [ -f f ]`, also beside another node's lookup | The entry's shard binds a token to the name's first file, in the mutation that imports it. A removal sends that request first |
 | `rm -rf a; mkdir a; echo >> a/f` | Only the directory that is bound to the token restores its files |
-| One attempt renames `rows.tmp`, and the next appends to that name | An empty file in the checkpoint's control directory names each removed version. It takes effect at once, as a removal on a disk does |
+| One attempt renames `rows.tmp`, and the next appends to that name | A file in the checkpoint's control directory names each removed version. It first took effect at once, which [lost renamed results](bugs/checkpoint-renamed-result-vanishes-at-kill.md), and now does with the next commit |
 | `mv f old; echo > f; mayfly stage-out` replaces the source of a running import | The stage-out waits for that import |
 | A recovery [publishes a file that was just moved](bugs/staging-recovery-restores-deleted-files.md) under both names. A test found this in one of two runs | Results with equal checksums and mtimes are partial if they then change their size without a truncate. A file that had left the stage-out, or changed since its precopy, still returns |
 | A log was open at the commit | Its withheld copy is restored with the mark of a dead writer, so it has all bytes and stays partial unless it is truncated |

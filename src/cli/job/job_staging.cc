@@ -19,6 +19,7 @@
 #include "staging/job/owner_stage_out.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/recovery.h"
+#include "staging/precopy/removal_records.h"
 #include "staging/precopy/replaced_results.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/job_report.h"
@@ -306,6 +307,8 @@ Status JobStaging::protect_earlier_results() {
   for (Transfer& transfer : plan_.transfers) {
     if (transfer.is_checkpoint) continue;
     transfer.result_directory = transfer.archive_directory;
+    transfer.removal_directory =
+        staging::get_removal_directory(get_control_directory(get_first_checkpoint(plan_)));
     transfer.replaced_directory =
         staging::get_replaced_directory(transfer.archive_directory, plan_.policy.job_label);
     for (const StagedInput& input : copied_inputs_) {

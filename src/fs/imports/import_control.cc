@@ -19,7 +19,9 @@ Task<Result<RestoreEntry::Reply>> send_restoration(Client& client, const Restore
   DirectoryChange change(client, request.name.directory);
   CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
   Result<RestoreEntry::Reply> reply = co_await client.shards.call(shard, request, scope);
-  co_await DirectoryChange::finish_change(std::move(change), shard, reply.get_code(), scope);
+  // For applications the entry has existed before, so the directory keeps its times.
+  co_await DirectoryChange::finish_change(std::move(change), shard,
+                                          reply ? EEXIST : reply.get_code(), scope);
   co_return reply;
 }
 

@@ -4,6 +4,8 @@
 
 #include "base/planted_bug.h"
 #include "base/task_group.h"
+#include "staging/precopy/earlier_results.h"
+#include "staging/precopy/removal_records.h"
 
 namespace mayfly::staging {
 namespace {
@@ -165,6 +167,8 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   while (context_.is_active() && !std::ranges::all_of(results_, &ResultDrain::has_run_last_pass))
     co_await context_.sleep_within_phase(kPollInterval);
   CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
+  if (context_.get_phase() == DrainPhase::kCommandSucceeded)
+    CO_RETURN_IF_ERROR(co_await commit_removals(attempt, UINT64_MAX));
   if (context_.get_phase() == DrainPhase::kCommandSucceeded && uncommitted_paths_.empty())
     CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
   co_return co_await writer.finish_directory();
@@ -177,7 +181,7 @@ Task<Status> CheckpointDrain::commit_running_cuts(const Attempt& attempt,
     CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
     if (cutter_->is_declared_only() || !schedule_.awaits_quiet_state()) ++round_count_;
     if (const std::shared_ptr<Cut> cut = cutter_->find_next_cut()) {
-      const Status status = co_await commit_cut(writer, cut);
+      const Status status = co_await commit_cut(attempt, writer, cut);
       CO_RETURN_IF_ERROR(ignore_error(status, kFileNotClosed));
       if (status || context_.has_command_ended()) continue;
       warn("skipped", fmt::format("a generation is skipped: {}", status.get_error().to_string()));
@@ -211,7 +215,7 @@ Task<Status> CheckpointDrain::commit_final_state(const Attempt& attempt, Checkpo
   const Result<CheckpointScan> scan = co_await cut_final_state(attempt);
   CO_RETURN_IF_ERROR(attempt.check_active());
   while (const std::shared_ptr<Cut> cut = cutter_->find_next_cut()) {
-    const Status status = co_await commit_cut(writer, cut);
+    const Status status = co_await commit_cut(attempt, writer, cut);
     if (status.get_code() != kFileNotClosed || !cutter_->find_next_cut())
       CO_RETURN_IF_ERROR(status);
   }
@@ -310,10 +314,12 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
   return {};
 }
 
-Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut) {
+Task<Status> CheckpointDrain::commit_cut(const Attempt& attempt, CheckpointWriter& writer,
+                                         std::shared_ptr<Cut> cut) {
   cut->is_in_use = true;
   Status status;
-  if (needs_commit(*cut, writer.get_committed())) status = co_await commit_snapshot(writer, *cut);
+  if (needs_commit(*cut, writer.get_committed()))
+    status = co_await commit_snapshot(attempt, writer, *cut);
   cut->is_in_use = false;
   if (status) error_.clear();
   if (status || status.get_code() == kFileNotClosed) cutter_->release_cut(cut);
@@ -334,7 +340,8 @@ bool CheckpointDrain::needs_commit(const Cut& cut, const Manifest& committed) co
          has_declarations() != committed.has_declarations;
 }
 
-Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Cut& cut) {
+Task<Status> CheckpointDrain::commit_snapshot(const Attempt& attempt, CheckpointWriter& writer,
+                                              Cut& cut) {
   const Manifest& committed = writer.get_committed();
   const TimePoint start_time = context_.environment.executor.get_time();
   Manifest next{
@@ -356,6 +363,7 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Cut& cut
   const Status result_status = co_await result_tasks.join();
   CO_RETURN_IF_ERROR(byte_count);
   CO_RETURN_IF_ERROR(result_status);
+  if (cut.is_clean) CO_RETURN_IF_ERROR(co_await commit_removals(attempt, cut.serial));
   // The last clean commit keeps its results.
   for (auto& [name, results] : next.results) {
     if (!cut.is_clean)
@@ -379,6 +387,19 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Cut& cut
                                    format_count(writer.get_committed().copies.size(), "file"),
                                    format_bytes(static_cast<double>(*byte_count))));
   co_return {};
+}
+
+/// The new names of renamed results are saved by now. This precedes the manifest, so that no commit
+/// lacks a removal.
+Task<Status> CheckpointDrain::commit_removals(const Attempt& attempt, uint64_t cut_serial) {
+  if (!may_have_earlier_results(context_.plan)) co_return {};
+  const auto first = std::ranges::find_if(context_.plan.transfers, &Transfer::is_checkpoint);
+  if (first->store_path != checkpoint_.store_path) co_return {};
+  CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+  co_return co_await attempt.call_archive([&](Archive& archive) {
+    return RemovalRecords(archive, get_removal_directory(checkpoint_.precopy_directory))
+        .commit_records(cut_serial);
+  });
 }
 
 void CheckpointDrain::record_commit(const Manifest& committed) {

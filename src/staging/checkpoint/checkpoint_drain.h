@@ -53,7 +53,8 @@ class CheckpointDrain {
   Task<Status> free_space_for_results(CheckpointWriter& writer);
   Task<Result<CheckpointScan>> cut_final_state(const Attempt& attempt);
   Task<Status> commit_final_state(const Attempt& attempt, CheckpointWriter& writer);
-  Task<Status> commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut);
+  Task<Status> commit_cut(const Attempt& attempt, CheckpointWriter& writer,
+                          std::shared_ptr<Cut> cut);
   Task<Status> begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
                               const std::optional<Manifest>& previous);
   Task<Result<Snapshot>> select_archived_entries(const Attempt& attempt, Snapshot entries);
@@ -61,7 +62,8 @@ class CheckpointDrain {
                                Manifest& next);
   bool needs_commit(const Cut& cut, const Manifest& committed) const;
   bool has_declarations() const;
-  Task<Status> commit_snapshot(CheckpointWriter& writer, Cut& cut);
+  Task<Status> commit_snapshot(const Attempt& attempt, CheckpointWriter& writer, Cut& cut);
+  Task<Status> commit_removals(const Attempt& attempt, uint64_t cut_serial);
   void record_commit(const Manifest& committed);
   void record_final_state(const CheckpointScan& scan);
   void warn(std::string_view topic, std::string_view text);

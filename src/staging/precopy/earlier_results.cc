@@ -8,6 +8,7 @@
 #include "staging/archive/path_aliases.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/precopy/precopy_recovery.h"
+#include "staging/precopy/removal_records.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/withheld_results.h"
 #include "staging/transfer/copier.h"
@@ -26,16 +27,6 @@ bool is_store_path_within(std::string_view path, std::string_view directory) {
   return is_path_within(path.substr(1), directory.substr(1));
 }
 
-std::string get_removal_prefix(std::string_view path) {
-  return fmt::format("{:016x}", make_key(path, FileType::kRegular));
-}
-
-/// The size and the mtime identify a version also after the archive has been copied.
-std::string get_removal_name(std::string_view path, const ArchiveAttributes& version) {
-  return fmt::format("{}-{}-{}", get_removal_prefix(path), version.size,
-                     version.preserved.mtime_ns);
-}
-
 bool is_checkpoint_file(const StageOutPlan& plan, const std::string& path) {
   return std::ranges::any_of(plan.transfers, [&](const Transfer& transfer) {
     return transfer.is_checkpoint && is_store_path_within(path, transfer.store_path) &&
@@ -43,42 +34,17 @@ bool is_checkpoint_file(const StageOutPlan& plan, const std::string& path) {
   });
 }
 
-Status create_removal_files(Archive& archive, const EarlierResults& results,
-                            const std::string& path, FileType type) {
-  if (!results.has_entry(path, type)) return {};
-  const std::string archive_path = results.get_archive_path(path);
-  if (type == FileType::kDirectory) {
-    if (archive_path.empty())
-      return create_removal_files(archive, results, results.store_path, type);
-    const Status status = visit_entries(archive, archive_path, [&](const ListedEntry& entry) {
-      const bool is_directory = entry.type == EntryType::kDirectory;
-      return create_removal_files(archive, results, join_path(path, entry.name),
-                                  is_directory ? FileType::kDirectory : FileType::kRegular);
-    });
-    return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
-  }
-  ASSIGN_OR_RETURN(const auto version, find_entry(archive, archive_path));
-  if (!version) return {};
-  const auto file = archive.create_file(
-      join_path(results.removal_directory, get_removal_name(path, *version)), S_IRUSR | S_IWUSR);
-  return file ? Status() : ignore_error(file.get_error(), EEXIST);
-}
-
 /// Collects the `EarlierResults` of one stage-out.
 class IndexBuilder {
  public:
-  IndexBuilder(Archive& archive, const StageOutPlan& plan, const Transfer& stage_out)
-      : archive_(archive), plan_(plan), stage_out_(stage_out) {}
+  IndexBuilder(Archive& archive, const StageOutPlan& plan, const Transfer& stage_out,
+               const RemovalRecords& removals)
+      : archive_(archive), plan_(plan), stage_out_(stage_out), removals_(removals) {}
 
-  Result<EarlierResults> read_results(const std::string& control_directory) {
+  Result<EarlierResults> read_results(const Transfer& checkpoint) {
+    const std::string& control_directory = checkpoint.precopy_directory;
     results_ = {stage_out_.store_path, stage_out_.archive_directory, stage_out_.mount,
-                get_removal_directory(control_directory)};
-    const auto add_removal = [&](const ListedEntry& entry) {
-      removal_names_.insert(entry.name);
-      return Status();
-    };
-    RETURN_IF_ERROR(
-        ignore_error(visit_entries(archive_, results_.removal_directory, add_removal), ENOENT));
+                get_removal_directory(control_directory), checkpoint.store_path};
     RETURN_IF_ERROR(read_result_list(control_directory, [&](const ReportLine& line) {
       ++checksum_counts_[line.record.checksum];
     }));
@@ -140,18 +106,16 @@ class IndexBuilder {
   }
 
   Result<bool> was_removed(const std::string& path) const {
-    const std::string prefix = get_removal_prefix(path);
-    const auto next = removal_names_.lower_bound(prefix);
-    if (next == removal_names_.end() || !next->starts_with(prefix)) return false;
+    if (!removals_.has_record_of_path(path)) return false;
     ASSIGN_OR_RETURN(const auto version, find_entry(archive_, results_.get_archive_path(path)));
-    return !version || removal_names_.contains(get_removal_name(path, *version));
+    return !version || removals_.has_record(path, get_identity(*version));
   }
 
   Archive& archive_;
   const StageOutPlan& plan_;
   const Transfer& stage_out_;
+  const RemovalRecords& removals_;
   EarlierResults results_;
-  std::set<std::string> removal_names_;
   std::map<std::string, std::string> copy_paths_;
   std::set<uint64_t> directory_keys_;
   absl::flat_hash_map<uint64_t, uint32_t> checksum_counts_;
@@ -227,18 +191,26 @@ Status EarlierResults::list_names(Archive& archive, const std::string& path,
 Status EarlierResults::erase_removal(Archive& archive, const std::string& path) const {
   ASSIGN_OR_RETURN(const auto version, find_entry(archive, get_archive_path(path)));
   if (!version) return {};
-  const Status status =
-      archive.unlink_file(join_path(removal_directory, get_removal_name(path, *version)));
-  return status ? archive.sync_directory(removal_directory, {}) : ignore_error(status, ENOENT);
+  return RemovalRecords(archive, removal_directory).erase_record(path, get_identity(*version));
 }
 
-Status EarlierResults::record_removal(Archive& archive, const std::string& path,
-                                      FileType type) const {
-  const Status creation = archive.make_directory(removal_directory, S_IRWXU);
-  RETURN_IF_ERROR(ignore_error(creation, EEXIST));
-  if (creation) RETURN_IF_ERROR(archive.sync_directory(get_parent_path(removal_directory), {}));
-  RETURN_IF_ERROR(create_removal_files(archive, *this, path, type));
-  return archive.sync_directory(removal_directory, {});
+Status EarlierResults::record_removal(Archive& archive, const std::string& path, FileType type,
+                                      uint64_t round_serial) const {
+  if (!has_entry(path, type)) return {};
+  const std::string archive_path = get_archive_path(path);
+  if (type == FileType::kDirectory) {
+    if (archive_path.empty()) return record_removal(archive, store_path, type, round_serial);
+    const Status status = visit_entries(archive, archive_path, [&](const ListedEntry& entry) {
+      const bool is_directory = entry.type == EntryType::kDirectory;
+      return record_removal(archive, join_path(path, entry.name),
+                            is_directory ? FileType::kDirectory : FileType::kRegular, round_serial);
+    });
+    return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
+  }
+  ASSIGN_OR_RETURN(const auto version, find_entry(archive, archive_path));
+  if (!version) return {};
+  return RemovalRecords(archive, removal_directory)
+      .add_record(path, get_identity(*version), round_serial);
 }
 
 bool may_have_earlier_results(const StageOutPlan& plan) {
@@ -249,12 +221,13 @@ bool may_have_earlier_results(const StageOutPlan& plan) {
 
 Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan) {
   const Transfer& checkpoint = *std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
+  RemovalRecords removals(archive, get_removal_directory(checkpoint.precopy_directory));
+  RETURN_IF_ERROR(removals.load_records());
   ResultIndex index;
   for (const Transfer& transfer : plan.transfers) {
     if (transfer.is_checkpoint) continue;
-    ASSIGN_OR_RETURN(
-        EarlierResults results,
-        IndexBuilder(archive, plan, transfer).read_results(checkpoint.precopy_directory));
+    ASSIGN_OR_RETURN(EarlierResults results,
+                     IndexBuilder(archive, plan, transfer, removals).read_results(checkpoint));
     if (!results.keys.empty()) index.push_back(std::move(results));
   }
   return index;
@@ -275,10 +248,6 @@ Task<Result<ResultIndex>> load_result_index(FileSystem& file_system) {
   co_return co_await use_store_file(
       file_system, file_system.open_file(entry->id, {}),
       [&](const OpenedFile& file) { return read_index(file_system, file); });
-}
-
-std::string get_removal_directory(std::string_view control_directory) {
-  return join_path(control_directory, "removed-results");
 }
 
 }  // namespace mayfly::staging

@@ -18,9 +18,9 @@ struct EarlierResults {
   std::string store_path;
   std::string archive_directory;
   std::optional<ArchiveMount> mount;
-  /// Has an empty file for each version of a result that an attempt has removed or renamed.
-  std::string removal_directory;
-  std::vector<uint64_t> keys;  ///< Sorted. Of the results and of all their ancestors.
+  std::string removal_directory;  ///< See staging/precopy/removal_records.h.
+  std::string checkpoint_path;    ///< Of the checkpoint that has that directory.
+  std::vector<uint64_t> keys;     ///< Sorted. Of the results and of all their ancestors.
   std::vector<WithheldCopy> withheld_copies;  ///< Sorted by `path`.
   /// Sorted. Of the results whose version has another path too: a recovery publishes a file that
   /// was just moved under both names.
@@ -38,9 +38,10 @@ struct EarlierResults {
   Status list_names(Archive& archive, const std::string& path,
                     std::vector<std::string>& names) const;
 
-  /// Keeps later attempts from restoring the present versions of the results at and below `path`.
-  /// It blocks.
-  Status record_removal(Archive& archive, const std::string& path, FileType type) const;
+  /// Adds the removal records for the present versions of the results at and below `path`. It
+  /// blocks.
+  Status record_removal(Archive& archive, const std::string& path, FileType type,
+                        uint64_t round_serial) const;
 
   /// Reverts `record_removal` for the file `path`. It blocks.
   Status erase_removal(Archive& archive, const std::string& path) const;
@@ -59,8 +60,5 @@ Task<Status> store_result_index(FileSystem& file_system, const ResultIndex& inde
 
 /// Returns an empty index if the store has none.
 Task<Result<ResultIndex>> load_result_index(FileSystem& file_system);
-
-/// Returns the `removal_directory` for the control directory of a job's first checkpoint.
-std::string get_removal_directory(std::string_view control_directory);
 
 }  // namespace mayfly::staging

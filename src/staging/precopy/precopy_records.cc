@@ -49,6 +49,9 @@ Status parse_record(const Json& object, JobRecord& record) {
   if (object.contains("report")) {
     ASSIGN_OR_RETURN(record.report_path, get_path(object, "report"));
   }
+  if (object.contains("store")) {
+    ASSIGN_OR_RETURN(record.store_path, get_path(object, "store"));
+  }
   return read_integer(object, "start_time_ns", record.start_time_ns);
 }
 
@@ -188,6 +191,7 @@ std::string format_record(const JobRecord& record) {
   Json object;
   set_relative_path(object, "archive", record.archive_directory);
   if (!record.report_path.empty()) set_path(object, "report", record.report_path);
+  if (!record.store_path.empty()) set_path(object, "store", record.store_path);
   object["start_time_ns"] = record.start_time_ns;
   return finish_line(object);
 }

@@ -14,9 +14,11 @@
 #include "staging/archive/equivalent_names.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/checkpoint_names.h"
+#include "staging/checkpoint/control_links.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/precopy_cleanup.h"
 #include "staging/precopy/precopy_records.h"
+#include "staging/precopy/removal_records.h"
 #include "staging/precopy/replaced_results.h"
 #include "staging/precopy/retained_precopies.h"
 #include "staging/transfer/paths.h"
@@ -105,6 +107,10 @@ class PrecopyRecovery {
         fmt::format("{}/{}/{}unpublished", archive_directory_, kPartialDirectoryName,
                     get_hidden_name_prefix(directory_).substr(1));
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
+    store_path_ = job.store_path;
+    if (!store_path_.empty()) {
+      ASSIGN_OR_RETURN(checkpoint_links_, read_control_links(archive_, directory_));
+    }
     locations_[""] = {base, base};
     RETURN_IF_ERROR(read_latest_records());
     ASSIGN_OR_RETURN(original_modes_, read_mode_records(archive_, directory_));
@@ -608,6 +614,17 @@ class PrecopyRecovery {
     return "";
   }
 
+  /// The job has given `path` to `version` again, which may have been removed before.
+  Status erase_removal_records(const std::string& path, FileIdentity version) const {
+    for (const ControlLink& link : checkpoint_links_) {
+      if (!link.found_target) continue;
+      const RemovalRecords records(archive_, get_removal_directory(*link.found_target));
+      RETURN_IF_ERROR(records.erase_record(
+          join_path(store_path_, strip_directory(path, archive_directory_)), version));
+    }
+    return {};
+  }
+
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
                                     bool has_similar_path, std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
@@ -628,6 +645,10 @@ class PrecopyRecovery {
     if (!candidate.location->is_new || has_similar_path) {
       ASSIGN_OR_RETURN(existing, find_entry(archive_, path));
     }
+    if (existing && !precopy_path.empty() &&
+        get_identity(*existing) == get_identity(record.attributes) &&
+        find_withholding_cause(candidate).empty())
+      RETURN_IF_ERROR(erase_removal_records(path, get_identity(*existing)));
     // Two attempts may append equal bytes.
     const bool must_keep_existing = existing && !precopy_path.empty() &&
                                     record.keeps_replaced_file &&
@@ -766,6 +787,8 @@ class PrecopyRecovery {
   Status rename_status_;
   std::string archive_directory_;
   std::string superseded_directory_;
+  std::string store_path_;                     ///< See `JobRecord`.
+  std::vector<ControlLink> checkpoint_links_;  ///< Empty without `store_path_`.
   std::vector<PrecopyRecord> records_;
   std::vector<TakeoverRecord> takeovers_;
   std::set<uint64_t> retired_ids_;  ///< The job has closed, renamed or removed their files since.

@@ -319,7 +319,8 @@ Task<Status> ResultDrain::create_precopy_directory() {
   const std::string& directory = transfer_.precopy_directory;
   const JobRecord record{strip_directory(transfer_.archive_directory, get_parent_path(directory)),
                          context_.plan.report_paths.report,
-                         context_.environment.executor.get_wall_time_ns()};
+                         context_.environment.executor.get_wall_time_ns(),
+                         transfer_.removal_directory.empty() ? "" : transfer_.store_path};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
     RETURN_IF_ERROR(write_job_files(archive, directory, record));
     RETURN_IF_ERROR(create_pass_journal(archive));

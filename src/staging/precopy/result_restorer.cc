@@ -40,8 +40,10 @@ std::string get_claim_note_name(FileId directory) {
 
 class ResultRestorer final : public ForwardingFileSystem {
  public:
-  explicit ResultRestorer(const StagingEnvironment& environment)
-      : ForwardingFileSystem(environment.file_system), environment_(environment) {
+  ResultRestorer(const StagingEnvironment& environment, CheckpointWatches& watches)
+      : ForwardingFileSystem(environment.file_system),
+        environment_(environment),
+        watches_(watches) {
     environment.endpoint.handle_calls<LoadResultIndex>(
         [this](CallContext&, LoadResultIndex) -> Task<Result<Empty>> {
           CO_RETURN_IF_ERROR(co_await load_index());
@@ -310,7 +312,7 @@ class ResultRestorer final : public ForwardingFileSystem {
     const CallingProcess caller = co_await CurrentProcess();
     if (!caller.is_application()) co_return false;
     co_return co_await environment_.runner.run_function(
-        [&] { return environment_.is_creating_entry(caller.id, entry.name.name, entry.type); });
+        [&] { return environment_.is_creating_entry(caller.id, entry.path, entry.type); });
   }
 
   Task<Result<OpenedFile>> restore_and_open(EntryName name, uint32_t mode, OpenOptions options) {
@@ -453,14 +455,14 @@ class ResultRestorer final : public ForwardingFileSystem {
     return rename;
   }
 
-  /// Keeps `entry` from returning after `removal`, in this attempt and in later ones.
+  /// Keeps `entry` from returning after `removal`, in this attempt and after its next commit.
   Task<Status> remove_and_record(EarlierEntry entry, bool is_rename, Task<Status> removal) {
     CO_RETURN_IF_ERROR(co_await restore_entry(entry));
     CO_RETURN_IF_ERROR(co_await restore_descendants(entry, is_rename));
     CO_RETURN_IF_ERROR(co_await std::move(removal));
-    const Status status = co_await call_archive([&](const EarlierResults& results) -> Status {
-      if (!results.has_entry(entry.path, entry.type)) return {};
-      return results.record_removal(environment_.archive, entry.path, entry.type);
+    const uint64_t serial = watches_.get_watch(entry.results->checkpoint_path).get_last_serial();
+    const Status status = co_await call_archive([&](const EarlierResults& results) {
+      return results.record_removal(environment_.archive, entry.path, entry.type, serial);
     });
     if (status) co_return {};
     co_return make_error(EIO, "cannot record the removal of the earlier result {:?}: {}",
@@ -499,6 +501,7 @@ class ResultRestorer final : public ForwardingFileSystem {
   }
 
   const StagingEnvironment& environment_;
+  CheckpointWatches& watches_;
   MemoryCharge charge_{environment_};
   ResultIndex index_;  ///< It does not change once it has entries.
   LeaseId loaded_lease_ = kFirstLease;
@@ -535,8 +538,9 @@ Task<Status> try_distribution(DrainContext& context) {
 
 }  // namespace
 
-std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& environment) {
-  return std::make_unique<ResultRestorer>(environment);
+std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& environment,
+                                                   CheckpointWatches& watches) {
+  return std::make_unique<ResultRestorer>(environment, watches);
 }
 
 Task<Status> distribute_result_index(DrainContext& context) {

@@ -10,7 +10,8 @@
 namespace mayfly::staging {
 
 /// Returns a decorator of `environment.file_system` that restores earlier results.
-std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& environment);
+std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& environment,
+                                                   CheckpointWatches& watches);
 
 /// The drain leader's part: stores the index, and returns once all members have loaded it.
 Task<Status> distribute_result_index(DrainContext& context);

@@ -6,6 +6,7 @@
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/input_comparison.h"
 #include "staging/precopy/hidden_names.h"
+#include "staging/precopy/removal_records.h"
 #include "staging/precopy/replaced_results.h"
 #include "staging/precopy/restored_files.h"
 #include "staging/stage_out/stage_out_directory.h"
@@ -108,6 +109,9 @@ class StageOutCopier final : public Copier {
         const bool is_unchanged,
         co_await is_unchanged_result(context_.environment, job_.transfer, path, source));
     if (is_unchanged) co_return FileRecord{.method = CopyMethod::kCarried};
+    if (!job_.transfer.removal_directory.empty() && job_.mode == JobMode::kCopy)
+      CO_RETURN_IF_ERROR(
+          co_await erase_removal_record(join_path(batch.directory_path, entry.name), source));
     const auto published = context_.published_copies.find_copy(source, path, job_.transfer);
     if (published && co_await is_intact(context_, attempt_, path, *published)) {
       co_return published->make_record(CopyMethod::kSkipped);
@@ -139,6 +143,15 @@ class StageOutCopier final : public Copier {
       record->lacks_space = true;
     }
     co_return record;
+  }
+
+  /// `gzip` and `gunzip`, or two renames, give a removed result its path, size and mtime again.
+  Task<Status> erase_removal_record(std::string relative_path, const Attributes& source) {
+    co_return co_await attempt_.call_archive([&](Archive& archive) {
+      return RemovalRecords(archive, job_.transfer.removal_directory)
+          .erase_record(join_path(job_.transfer.store_path, relative_path),
+                        {source.size, source.mtime_ns});
+    });
   }
 
   Task<Result<FileRecord>> write_and_publish(const Attributes& source,

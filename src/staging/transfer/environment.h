@@ -57,7 +57,7 @@ struct StagingEnvironment {
   staging::NodeLeaseGate* lease_gate = nullptr;
   bool has_write_behind = false;  ///< An application's write may return before staging sees it.
   /// See frontend/fuse/inspection/creating_call.h.
-  std::function<bool(int thread, std::string_view name, FileType type)> is_creating_entry =
+  std::function<bool(int thread, std::string_view path, FileType type)> is_creating_entry =
       [](int, std::string_view, FileType) { return false; };
   /// Returns the name of a file if the node's cache has it.
   std::function<std::optional<EntryName>(FileId)> peek_name = [](FileId) { return std::nullopt; };

@@ -97,7 +97,8 @@ struct StagingService::Components {
   staging::ImportServer import_server{environment};
   staging::PlanGuard plan_guard{environment, worker, coordinator};
   staging::NodeQueries queries{environment, plan_guard};
-  std::unique_ptr<FileSystem> result_restorer = staging::create_result_restorer(environment);
+  std::unique_ptr<FileSystem> result_restorer =
+      staging::create_result_restorer(environment, worker.get_context().watches);
   std::unique_ptr<FileSystem> recreation_watcher =
       staging::create_recreation_watcher(*result_restorer, environment.endpoint);
   std::unique_ptr<FileSystem> application_file_system = staging::create_watching_file_system(

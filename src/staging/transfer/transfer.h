@@ -74,6 +74,8 @@ struct Transfer {
   /// In a resumed job, the spelling of `archive_directory` in the sources of restored results. A
   /// transfer that saves failed files elsewhere keeps it. See staging/precopy/restored_files.h.
   std::string result_directory;
+  /// Of the stage-outs in the plan of a resumed job. See staging/precopy/removal_records.h.
+  std::string removal_directory;
   /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
   /// fails the files that have them.
   std::vector<std::string> reserved_paths;

@@ -149,6 +149,43 @@ def test_result_that_returns_to_its_name_replaces_a_staged_out_file(run_attempt,
     assert read_words(tmp_path, "file") == ["1"]
 
 
+@pytest.mark.parametrize("ending", [0, "kill"])
+def test_result_that_returns_with_its_size_and_mtime_is_restored(run_attempt, tmp_path, ending):
+    run_attempt("mkdir todo copied; echo 1 > todo/task; echo 2 > packed; echo 3 > copied/file", "1")
+    run_attempt("mkdir doing; mv todo/task doing/", "2", ending)
+    run_attempt("""mkdir -p todo; mv doing/task todo/; gzip packed; gunzip packed.gz
+                cp -a copied temporary; rm -r copied; mv temporary copied""", "3", ending)
+    run_attempt(f"find . -type f > {tmp_path}/listing", "4")
+    assert sorted((tmp_path / "listing").read_text().split()) == [
+        "./copied/file", "./packed", "./todo/task"]
+
+
+def test_removal_and_rename_count_from_the_next_commit(run_attempt, tmp_path):
+    """The copy of the renamed file would take 40 s."""
+    run_attempt("mkdir volumes; head -c 4M /dev/urandom > volumes/first; touch early late", "1")
+    run_attempt(f"""rm early; (TEXT=2; {COMMIT_SCRIPT})
+                rm late; mv volumes done; echo ready; sleep 300""", "3", "kill",
+                ["--archive-bandwidth", "100K"])
+    run_attempt(f"find . -type f > {tmp_path}/listing", "3")
+    assert sorted((tmp_path / "listing").read_text().split()) == ["./late", "./volumes/first"]
+
+
+@pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "fuse"])
+def test_creating_calls_restore_their_ancestors_and_sources(run_attempt, tmp_path, options):
+    run_attempt("mkdir a b c d; echo 1 | tee a/f b/f c/f > d/f", "1", 0, options)
+    run_attempt(f"""echo 2 > a/new; mkdir b/new d/d old
+                {sys.executable} -I -c 'import os; os.rename("c", "old/c")'""", "2", 0, options)
+    assert read_words(tmp_path, "a/new") == ["2"]
+    assert read_words(tmp_path, "old/c/f") == ["1"]
+
+
+def test_restoration_keeps_the_times_of_a_directory(run_attempt, tmp_path):
+    run_attempt("mkdir volumes; echo 1 > volumes/file", "1")
+    mtime_ns = (tmp_path / "results/volumes").stat().st_mtime_ns
+    run_attempt(f"tar cf {tmp_path}/volumes.tar volumes", "2")
+    assert (tmp_path / "results/volumes").stat().st_mtime_ns == mtime_ns
+
+
 def test_rotation_and_editing_of_results_need_no_warning(run_attempt, tmp_path):
     run_attempt("echo first line > log; echo old > table", "1")
     assert "warning" not in run_attempt("mv log log.1; echo 2 >> log; sed -i s/old/new/ table", "2")
