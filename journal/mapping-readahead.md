@@ -46,6 +46,13 @@ A slab woke the daemon's threads 36 times, mostly for private threads that measu
 What remains is the protocol: 14 messages for a slab, since each open registers a writer and recalls the other nodes. A store sends no
 request, so the record that reports a dead node's mappings must exist before it.
 
+Beside MooseFS, at a load of 120 to 140 and with 192 projections, in seconds:
+
+| | Before | After | MooseFS |
+|---|---|---|---|
+| `map-slabs-rdwr`, two runs | 6.9, 7.5 | 6.8, 5.4 | 6.4, 5.0 |
+| `numpy.memmap`, one run | 3.3 | 1.7 | 1.6 |
+
 A wrong guess: from the code, such an open seemed to fetch the attributes three more times, and a commit skipped two of them. But a file's only writer gets the
 delegation with its registration, so those calls send nothing. The commit's test passed without it, and it was reverted.
 

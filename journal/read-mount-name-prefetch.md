@@ -34,3 +34,14 @@ The rest of the mean is the reader catching up with a window that grows by one f
 
 Of a cached slab's 48 µs (tmpfs: 22), the checks of path and `stat` buffers by `madvise` took 0.66 µs each. `rt_sigprocmask` with an invalid operation,
 and `getcpu`, make the same checks in 0.18 µs.
+
+| A cached file, µs, three alternating runs at a load of 110 | Before these changes and the moves | After | tmpfs |
+|---|---|---|---|
+| `open`, `pread` of 48 KB, `close` | 24, 20, 22 | 23, 22, 24 | 9, 16, 9 |
+| tifffile's calls | 53, 44, 49 | 42, 45, 51 | 19, 30, 20 |
+| `stat` | 4.4, 3.6, 4.1 | 2.9, 3.3, 2.6 | 1.9, 1.4, 1.2 |
+| With `flock` | 119, 97, 112 | 123, 152, 124 | 12, 21, 10 |
+
+So only `stat` shows the gain, and a locked file has become slower, since it is opened by its path. The rest of the profile is flat, apart from the copy (27%) and
+`mnt_get_count` (6%). By the kernel's source, each release of a reference to a detached mount takes the global mount lock and sums a counter of every processor. That will cost more with 64 busy
+processes on a large machine. Leaving the read mount attached below the main one would avoid it, and was not tried.
