@@ -45,3 +45,12 @@ and `getcpu`, make the same checks in 0.18 µs.
 So only `stat` shows the gain, and a locked file has become slower, since it is opened by its path. The rest of the profile is flat, apart from the copy (27%) and
 `mnt_get_count` (6%). By the kernel's source, each release of a reference to a detached mount takes the global mount lock and sums a counter of every processor. That will cost more with 64 busy
 processes on a large machine. Leaving the read mount attached below the main one would avoid it, and was not tried.
+
+A whole reconstruction of 192 projections at a load of 100, in three alternating runs. "After" also has [the mapped slabs](mapping-readahead.md), and the changes of the write path and
+the executor that were made at the same time.
+
+| Seconds | Before | After |
+|---|---|---|
+| All phases | 4.27, 3.43, 2.67 | 3.30, 2.60, 2.05 |
+| `read-slabs` | 0.71, 0.69, 0.58 | 0.43, 0.51, 0.28 |
+| `map-slabs` | 1.11, 1.03, 0.89 | 1.20, 0.84, 0.70 |
