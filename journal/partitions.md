@@ -106,3 +106,13 @@ Each callback of membership stops both partitions. On the leader of a large stor
 
 Even seeds of the simulator have partitions. So did, once, the simulated unit tests of `replication`, `fs`, `metadata`, `ipc`, `s3` and `staging`. Four failed,
 none for a wrong result: one reads the store from the client's executor, and three depend on the timing of their fixed seed.
+
+## Tried and undecided
+
+These were timed only under that load, where the runs of one variant differ by up to four times. None is in the code.
+
+| Change | Result |
+|---|---|
+| Two private threads poll for 200 µs before they sleep | One process wrote 8,700 against 4,100 times 4 KiB a second, in a single run. No difference with 16 processes |
+| A home thread leaves when it is busy for less than a quarter of 3 ms | No difference. It is meant for the reads that lost 12% |
+| No home threads | No difference |
