@@ -169,8 +169,8 @@ Status write_takeover_record(Archive& archive, const std::string& precopy_direct
   Json object{{"first_pass", record.first_pass},
               {"last_pass", record.last_pass},
               {"writers", fmt::to_string(fmt::join(record.writer_ids, " "))}};
-  const std::string path =
-      fmt::format("{}/{}{:016x}.jsonl", precopy_directory, kTakeoverFilePrefix, record.last_pass);
+  const std::string path = fmt::format("{}/{}{:016x}-{:016x}.jsonl", precopy_directory,
+                                       kTakeoverFilePrefix, record.first_pass, record.last_pass);
   RETURN_IF_ERROR(write_text(archive, path, 0, finish_line(object)));
   return archive.sync_directory(precopy_directory, {});
 }

@@ -214,11 +214,29 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, uint64_t fi
   if (first_saving_pass != 0 && totals && !totals->first_failure) {
     co_await context_.worker.get_context().precopies.retire_on_all_nodes(
         make_pass_job(request), *totals, first_saving_pass);
+    if (totals->failure_count == 0 && writer_ids == list_writer_ids(context_.environment))
+      CO_RETURN_IF_ERROR(
+          co_await retire_evicted_writers({last_pass_, first_saving_pass - 1, writer_ids}));
   }
   // Only the other passes fail for all files whose last closed version they cannot save.
   if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
     co_await track_takeover(writer_ids, *totals);
   co_return totals;
+}
+
+/// The pass `record.first_pass` has missed no result of the next commit, which therefore needs no
+/// precopy of an evicted node. `record.last_pass` precedes that commit's passes, so that the record
+/// applies from that commit on.
+Task<Status> ResultDrain::retire_evicted_writers(TakeoverRecord record) {
+  if (context_.environment.membership.get_view().get_eviction_count() == 0 ||
+      record.writer_ids == committed_writer_ids_ ||
+      is_bug_planted("commit_keeps_evicted_precopies"))
+    co_return {};
+  CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) {
+    return write_takeover_record(archive, transfer_.precopy_directory, record);
+  }));
+  committed_writer_ids_ = std::move(record.writer_ids);
+  co_return {};
 }
 
 Job ResultDrain::make_pass_job(const OpenJob& request) const {

@@ -55,6 +55,7 @@ class ResultDrain {
  private:
   /// Unless `first_saving_pass` is 0, the pass ends with a `RetireMissingPrecopies`.
   Task<Result<Totals>> run_pass(bool must_copy_all_files, uint64_t first_saving_pass = 0);
+  Task<Status> retire_evicted_writers(TakeoverRecord record);
   Job make_pass_job(const OpenJob& request) const;
   Task<> poll_recreated_results();
   Task<Status> create_precopy_directory();
@@ -91,6 +92,7 @@ class ResultDrain {
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.
   uint32_t takeover_pass_count_ = 0;
+  std::set<uint64_t> committed_writer_ids_;  ///< Of the last `retire_evicted_writers`.
   EvictedPrecopies evicted_precopies_;
   RecreatedResults recreated_results_{context_, transfer_};
   std::optional<TimePoint> pass_start_time_;

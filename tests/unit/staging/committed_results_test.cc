@@ -108,6 +108,32 @@ TEST(CommittedResultsRuleTest, ResultThatLeftItsPathBeforeTheMarkerDoesNotReturn
   });
 }
 
+TEST(CommittedResultsRuleTest, RemovedResultOfADeadNodeDoesNotReturnAfterTheMarker) {
+  expect_rule_is_needed("commit_keeps_evicted_precopies", []() -> testing::AssertionResult {
+    for (const NodeId victim : {NodeId{0}, NodeId{3}}) {
+      ResultCluster cluster({}, "step");
+      Contents results;
+      for (int index = 0; index < 24; ++index) results[std::to_string(index)] = "1";
+      for (const auto& [name, contents] : results)
+        EXPECT_TRUE(cluster.write_file("/results/" + name, contents));
+      cluster.commit_step("1");
+      cluster.get_nodes().crash_node(victim);
+      Contents kept_results = results;
+      for (int index = 0; index < 24; index += 2) {
+        const std::string name = std::to_string(index);
+        EXPECT_TRUE(cluster.run_on_survivor(
+            remove_store_entry(cluster.get_survivor(), "/results/" + name)));
+        kept_results.erase(name);
+      }
+      EXPECT_EQ(cluster.get_results_after_kill(), results);
+      cluster.commit_step("2", 0s);
+      if (cluster.get_results_after_kill() != kept_results)
+        return testing::AssertionFailure() << victim.value;
+    }
+    return testing::AssertionSuccess();
+  });
+}
+
 TEST_F(CommittedResultsTest, FailedJobLeavesTheDeletedResultsOfItsLastCommit) {
   for (const std::string name : {"slab", "log"}) ASSERT_TRUE(write_file("/results/" + name, name));
   commit_step("1");
