@@ -36,3 +36,37 @@ be overwritten, after the round had just protected it. Reading the code again fo
 Simulated, with 20 nodes and 2,000 files (`tests/unit/staging/message_counts_test.cc`): the leader sends and receives 412 frames
 during the marker, and sends 69 `RunWork` for the commit. While all files are cloned and overwritten, the busiest node has 1.08 times the
 mean of the frames. A stage-out sends 84 `RunWork`.
+
+All daemons on one machine of 32 cores, whose load average was 100 to 140, so the processor times say more than the wall times. Parts have
+2 KiB and are written through FUSE. Old and new alternated. The changes were measured only together.
+
+| 64 nodes, 4,096 parts | Before | After |
+|---|---|---|
+| Marker, s | 0.20, 0.26, 0.34 | 0.14, 0.12, 0.14 |
+| Overwrite over a plain overwrite, with an archive in RAM | 6.5, 3.5, 4.5 | 1.1, 1.0, 1.4 |
+| The busiest daemon's processor time during it, s (0.15 in a plain overwrite) | 1.64, 1.54, 1.69 | 0.35, 0.31, 0.40 |
+| Overwrite over a plain overwrite, with an archive of 2 MiB/s | 5.4 | 2.7, 3.4 |
+
+| 256 nodes, 16,384 parts | Before | After |
+|---|---|---|
+| Marker, s | 1.57 | 1.39, 0.93 |
+| The leader's processor time, s | 1.01 | 0.53, 0.38 |
+
+On 16 nodes, a marker over 8,192 parts takes 2,158 requests, of which the two listings are 2,048. A `GetSettledInodes` counts as one.
+
+## What is missed
+
+- The targets were 0.5 s on 256 nodes, and 1.3 times a plain overwrite. The first was not measured on separate machines. The second holds
+  only when the commit outruns the overwrites: a clone reads and writes the file once more. Blocks that two inodes share would avoid that.
+- During a marker the leader has 9 times the mean of the messages on 20 nodes, since each step calls every node. Its count now grows with the
+  nodes and not with the files. The same holds for the node that walks a directory, with 8 times the mean. A tree for all steps would be needed for 1.5.
+
+## Stage-in and stage-out
+
+A walk lists a directory node by node unless a node has more than 128 of its files. An interleaved listing costs up to 64 times the messages, in
+every pass. On 128 nodes, the stage-out of 16,384 files of 2 KB took 1.51 s before the full batches and 1.13 s after them, and the walking daemon 0.67 and 0.26 s of
+processor time (one run each).
+
+With files of 2.5 MB on 4 nodes and an archive on tmpfs, `perf` shows no cost of staging's own worth removing. The kernel's clearing of new pages is 48% of a
+stage-in, and the archive's LRU lists are 20% of a stage-out, which ran at up to 4.9 GB/s. With `--memory 4G` a node reads only two demanded chunks at a time: an
+overlapped stage-in of 1.9 GB was read in 2.2 and 2.9 s, against 1.6 s with 32 GiB. That was not changed.

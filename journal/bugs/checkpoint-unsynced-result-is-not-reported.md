@@ -9,3 +9,5 @@ State: open
 - **Fix:** None. Withholding every such file would fail each restart of a program that uses `mkstemp`.
 - **Test:** `tests/cluster/checkpoint/test_unclosed_results.py::test_resumed_job_fails_for_a_result_that_was_never_synced`,
   expected to fail.
+- **Failed attempts:** Reasoned and rejected: exempting only the files of `mkstemp`. A log or a temporary file whose name has the process
+  or job id is also open at each commit and never created again, so every restart of such a program would fail.
