@@ -14,7 +14,7 @@ namespace {
 
 /// More than the leader of a round calls without relays.
 constexpr uint32_t kCountedNodeCount = 20;
-constexpr size_t kCountedFileCount = 100 * kCountedNodeCount;
+constexpr size_t kCountedFileCount = size_t{100} * kCountedNodeCount;
 
 /// Counts the frames that each node sends and receives.
 class MessageCounter {
@@ -121,7 +121,7 @@ TEST(MessageCountTest, StageOutSendsFullBatches) {
 }
 
 TEST(MessageCountTest, StageOutOfALargeDirectoryBeginsOnAllNodes) {
-  constexpr size_t kFileCount = 150 * kCountedNodeCount;
+  constexpr size_t kFileCount = size_t{150} * kCountedNodeCount;
   StagingCluster cluster(kCountedNodeCount, 1, {}, /*shards_per_node=*/64);
   EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), "/data")));
   write_on_all_nodes(cluster, overwrite_store_file, "/data", "1", kFileCount);
