@@ -54,3 +54,6 @@ the executor that were made at the same time.
 | All phases | 4.27, 3.43, 2.67 | 3.30, 2.60, 2.05 |
 | `read-slabs` | 0.71, 0.69, 0.58 | 0.43, 0.51, 0.28 |
 | `map-slabs` | 1.11, 1.03, 0.89 | 1.20, 0.84, 0.70 |
+
+The test of this failed in 5 of 68 runs beside other stores, with the open on the main mount. A change of the mount table during the library's read of it left that call to the kernel.
+With up to eight reads it failed in none of 120.

@@ -15,6 +15,9 @@ namespace {
 /// may be the thread that its signal handler has interrupted.
 constexpr int kMaxEntryAttempts = 4096;
 
+/// Mounts change in bursts, as when another store or a container starts.
+constexpr int kMaxReadAttempts = 8;
+
 /// Polls the kernel's mount table, which reports each change once to each open file.
 class MountMonitor {
  public:
@@ -36,13 +39,16 @@ class MountMonitor {
       if (device == mount.device) return usage;
     }
     if (usage_count_ == usages_.size()) return std::nullopt;
-    const std::optional<MountUsage> usage = read_usage(mount);
-    if (!usage || has_changed()) {  // A change can make the reader skip lines.
+    for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+      const std::optional<MountUsage> usage = read_usage(mount);
+      if (usage && !has_changed()) {  // A change can make the reader skip lines.
+        usages_[usage_count_++] = {mount.device, *usage};
+        return usage;
+      }
       usage_count_ = 0;
-      return std::nullopt;
+      if (!usage) break;
     }
-    usages_[usage_count_++] = {mount.device, *usage};
-    return usage;
+    return std::nullopt;
   }
 
   std::optional<MountUsage> read_usage(const MountEntry& mount) {
