@@ -37,7 +37,8 @@ The reply to a client then lists offsets in the pool. Local, fragmented and miss
 size of the client's buffer. If no page is free, the daemon uses that buffer, or the client repeats the read through the kernel.
 
 A loan keeps the read's credit, which bounds the loans in progress. A stopped client loses the credit after 100 ms, and keeps the pages. The
-pool takes up to 1/128 of `--memory`, at most 256 MiB, and nothing on a node of 512 MiB.
+pool takes up to 1/128 of `--memory`, at most 256 MiB, and nothing on a node of up to 1 GiB. At first it began at 512 MiB. At 1 GiB, the pool and
+the larger session buffers then took 8 MiB from the store, which refused writes at 85% of `--memory` (`test_fault_without_ssd_at_85_percent_of_the_memory`).
 
 The client now copies 16 KiB at a time, for which glibc uses `rep movsb`. From a page to an address 16 bytes above a page, as `malloc` returns, that took 366 µs for
 each MiB on this processor, against 81 in the other direction. So the client has its own loop.

@@ -15,9 +15,11 @@
 namespace mayfly {
 
 /// Returns the size of the pool of a node with `MemoryBudget::readahead_bytes`. It holds the
-/// readahead, and as much for the reads in progress.
+/// readahead, and as much for the reads in progress. A node with a readahead of at most 2 MiB (1
+/// GiB of memory) has no pool, since its store needs the memory.
 constexpr uint64_t compute_shared_page_bytes(uint64_t readahead_bytes) {
-  return std::min(2 * readahead_bytes, 256 * kMiB) / kMiB * kMiB;
+  const uint64_t excess_bytes = readahead_bytes - std::min(readahead_bytes, 2 * kMiB);
+  return std::min({2 * readahead_bytes, 4 * excess_bytes, 256 * kMiB}) / kMiB * kMiB;
 }
 
 /// Fills the pool with the pages of `region`, a shared mapping. Call it at most once, before any

@@ -26,12 +26,13 @@ uint64_t compute_pool_bytes(uint64_t memory_bytes) {
   return std::clamp(memory_bytes / 256, kMinPoolBytes, kMaxPoolBytes);
 }
 
-/// From 256 MiB on it holds the smallest buffers of more than 64 clients. It grows faster at first,
-/// until each of them can have the largest.
+/// From 256 MiB on it holds the smallest buffers of more than 64 clients. From 1 GiB on it grows
+/// faster, until each of them can have the largest.
 uint64_t compute_ipc_bytes(uint64_t memory_bytes) {
   const uint64_t large_node_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
+  const uint64_t fast_growth_bytes = (memory_bytes - std::min(memory_bytes, kGiB)) / 64;
   const uint64_t added_bytes =
-      std::max(large_node_bytes / 128, std::min(large_node_bytes / 64, 384 * kMiB));
+      std::max(large_node_bytes / 128, std::min(fast_growth_bytes, 384 * kMiB));
   return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + added_bytes, 2 * kGiB);
 }
 

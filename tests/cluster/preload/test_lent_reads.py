@@ -67,14 +67,14 @@ def test_large_reads_are_exact_on_each_node(start_store):
 
 
 def test_readers_outnumber_the_shared_pages(start_store):
-    store = start_store_with_file(start_store, "800M")
+    store = start_store_with_file(start_store, "1200M")
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(Client(store.mounts[0], PRELOAD_PREFIX)) for _ in range(8)]
         call_concurrently(clients, read_random_ranges, 15)
 
 
 def test_stopped_readers_keep_their_bytes_and_block_no_other(start_store):
-    store = start_store_with_file(start_store, "800M")
+    store = start_store_with_file(start_store, "1200M")
     with contextlib.ExitStack() as stack:
         other, *readers = [stack.enter_context(Client(store.mounts[0], PRELOAD_PREFIX))
                            for _ in range(5)]

@@ -33,6 +33,8 @@ TEST(MemoryBudgetTest, PartsAddUpToTheLimit) {
 
 TEST(MemoryBudgetTest, SmallNodeLeavesMostMemoryToTheStore) {
   EXPECT_GE(divide_memory(512 * kMiB, 32)->store_bytes * 95, 512 * kMiB * 85);
+  // Leaves a margin for the uneven placement of data that fills 85% of the memory.
+  EXPECT_GE(divide_memory(kGiB, 32)->store_bytes, 924 * kMiB);
 }
 
 TEST(MemoryBudgetTest, RecordsOfMappedPagesGrowWithTheMemory) {
