@@ -614,14 +614,37 @@ class PrecopyRecovery {
     return "";
   }
 
-  /// The job has given `path` to `version` again, which may have been removed before.
-  Status erase_removal_records(const std::string& path, FileIdentity version) const {
+  /// `candidate` may give `path` to its present `version` again, which has been removed before.
+  Status erase_removal_records(const Candidate& candidate, const std::string& path,
+                               FileIdentity version) const {
+    if (version != get_identity(candidate.record->attributes) ||
+        !find_withholding_cause(candidate).empty())
+      return {};
     for (const ControlLink& link : checkpoint_links_) {
       if (!link.found_target) continue;
       const RemovalRecords records(archive_, get_removal_directory(*link.found_target));
       RETURN_IF_ERROR(records.erase_record(
           join_path(store_path_, strip_directory(path, archive_directory_)), version));
     }
+    return {};
+  }
+
+  /// Sets `warning` if it keeps the `existing` file below the partial directory.
+  Status rename_precopy(const PrecopyRecord& record, const std::string& precopy_path,
+                        const std::string& path, const std::optional<ArchiveAttributes>& existing,
+                        std::string& warning) const {
+    if (record.keeps_replaced_file || (existing && is_later_file(record, *existing))) {
+      std::string label = get_hidden_name_prefix(directory_).substr(1);
+      label.pop_back();
+      ASSIGN_OR_RETURN(
+          warning,
+          keep_replaced_result(
+              archive_, archive_directory_, path, get_replaced_directory(archive_directory_, label),
+              record.keeps_replaced_file ? kAppendedResultWarning : kLaterFileWarning));
+    }
+    RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
+    ASSIGN_OR_RETURN(const ArchiveAttributes published, archive_.get_attributes(path));
+    published_paths_.add_path(get_resolved_path(path), published);
     return {};
   }
 
@@ -645,10 +668,8 @@ class PrecopyRecovery {
     if (!candidate.location->is_new || has_similar_path) {
       ASSIGN_OR_RETURN(existing, find_entry(archive_, path));
     }
-    if (existing && !precopy_path.empty() &&
-        get_identity(*existing) == get_identity(record.attributes) &&
-        find_withholding_cause(candidate).empty())
-      RETURN_IF_ERROR(erase_removal_records(path, get_identity(*existing)));
+    if (existing && !precopy_path.empty())
+      RETURN_IF_ERROR(erase_removal_records(candidate, path, get_identity(*existing)));
     // Two attempts may append equal bytes.
     const bool must_keep_existing = existing && !precopy_path.empty() &&
                                     record.keeps_replaced_file &&
@@ -685,18 +706,7 @@ class PrecopyRecovery {
     if (existing && !has_equal_contents && options_.replace_policy == ReplacePolicy::kNone) {
       return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
     }
-    if (record.keeps_replaced_file || (existing && is_later_file(record, *existing))) {
-      std::string label = get_hidden_name_prefix(directory_).substr(1);
-      label.pop_back();
-      ASSIGN_OR_RETURN(
-          warning,
-          keep_replaced_result(
-              archive_, archive_directory_, path, get_replaced_directory(archive_directory_, label),
-              record.keeps_replaced_file ? kAppendedResultWarning : kLaterFileWarning));
-    }
-    RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
-    ASSIGN_OR_RETURN(const ArchiveAttributes published, archive_.get_attributes(path));
-    published_paths_.add_path(get_resolved_path(path), published);
+    RETURN_IF_ERROR(rename_precopy(record, precopy_path, path, existing, warning));
     return Outcome::kPublished;
   }
 
