@@ -119,6 +119,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart lacks a staged-in checkpoint file that was renamed before its writer died](bugs/checkpoint-dead-writer-drops-renamed-input.md)
 - [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
 - [Removed input returned after a checkpoint's manifest had been deleted](bugs/checkpoint-deleted-manifest-restores-removed-input.md)
+- [A job hung if its checkpoint's archive directory contained the state directory](bugs/checkpoint-directory-contains-state-directory.md)
 - [A commit is clean although a file is still open after the close of a duplicate](bugs/checkpoint-duplicate-close-makes-commit-clean.md)
 - [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
 - [A job whose committed files had been deleted got none of its input there](bugs/checkpoint-emptied-directory-withholds-input.md)

@@ -142,6 +142,21 @@ void add_unclosed_option(CLI::App& app, Arguments& arguments) {
       ->trigger_on_parse();
 }
 
+/// Fails if ARCHIVE_DIR contains a directory of the store. Its files would be restored and
+/// committed, and the restore would never end in the mount.
+Status check_checkpoint_directory(const Transfer& checkpoint, const ClusterSettings& settings) {
+  const auto check_option = [&](std::string_view option, const std::string& value,
+                                const std::string& path) -> Status {
+    if (path.empty() || !find_relative_path(path, checkpoint.archive_directory)) return {};
+    return make_error(EINVAL, "{} {:?} must not be within the --checkpoint directory {:?}", option,
+                      value, checkpoint.archive_directory);
+  };
+  RETURN_IF_ERROR(check_option("--log-dir", settings.log_directory, settings.log_directory));
+  RETURN_IF_ERROR(check_option("--state-dir", settings.state_directory, settings.state_directory));
+  // Resolving the mount itself would block on a paused daemon.
+  return check_option("--mount", settings.mount_directory, settings.mount_directory.parent_path());
+}
+
 }  // namespace
 
 void add_run_staging_options(CLI::App& app, Arguments& arguments) {
@@ -224,7 +239,6 @@ void add_recover_options(CLI::App& app, Arguments& arguments) {
 }
 
 Status complete_staging_options(Arguments& arguments) {
-  const std::string log_directory = arguments.launch.settings.log_directory;
   for (Transfer& transfer : arguments.transfers) {
     transfer.allowed_unclosed = arguments.allowed_unclosed;
     const int64_t interval_ns = transfer.checkpoint_interval_ns;
@@ -235,12 +249,8 @@ Status complete_staging_options(Arguments& arguments) {
           "--checkpoint {:?} has a --checkpoint-marker, which excludes --checkpoint-interval",
           transfer.store_path);
     }
-    // The logs would be restored and committed, and would then count as changed.
-    if (transfer.is_checkpoint && !log_directory.empty() &&
-        find_relative_path(log_directory, transfer.archive_directory)) {
-      return make_error(EINVAL, "--log-dir {:?} must not be within the --checkpoint directory {:?}",
-                        log_directory, transfer.archive_directory);
-    }
+    if (transfer.is_checkpoint)
+      RETURN_IF_ERROR(check_checkpoint_directory(transfer, arguments.launch.settings));
   }
   if (!arguments.computes_sha256) return {};
   for (Transfer& transfer : arguments.transfers) {

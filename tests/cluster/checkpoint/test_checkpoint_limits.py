@@ -369,6 +369,19 @@ def test_log_directory_within_the_checkpoint_is_refused(store, tmp_path, path, e
     assert (tmp_path / path).exists() == (expected_code == 0)
 
 
+@pytest.mark.parametrize("case", ["state", "parent", "symlink", "mount"])
+def test_store_directory_within_the_checkpoint_is_refused(store, tmp_path, case):
+    (tmp_path / "link").symlink_to(store.state_directory.parent)
+    archive_directory = {"state": store.state_directory, "parent": store.state_directory.parent,
+                         "symlink": tmp_path / "link", "mount": tmp_path / "saved"}[case]
+    options = ["--mount", tmp_path / "saved/mount"] if case == "mount" else []
+    result = store.run_job(2, "--checkpoint", "/state", archive_directory, *options, "--", "true",
+                           expected_code=2)
+    option = "--mount" if case == "mount" else "--state-dir"
+    assert option in result.stderr and "within the --checkpoint directory" in result.stderr
+    assert not (store.state_directory / "mnt").exists()
+
+
 @pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "mount"])
 def test_marker_has_all_that_a_dead_writer_has_added_before_it(run_job, tmp_path, options):
     run_job("""
