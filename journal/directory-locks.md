@@ -54,8 +54,9 @@ file without the lock, and a second `open` gets its handle. That costs three mor
 
 - **A kill between the steps.** The kernel delays the exit for the ioctl, so no create follows the reaping. The release of the root's descriptor
   then marks the file as partial, unless a successor has written or truncated it.
-- **Another local process opens the name between them.** The second `open` lacks `O_EXCL`. Its LOOKUP finds either this very file, whose OPEN
-  gets the handle, or nothing, whatever the name is by then. In the first case no `IN_CREATE` is raised.
+- **Another local process opens the name between them.** The second `open` lacks `O_EXCL`. Its LOOKUP finds nothing, whatever the name
+  is by then, and the other `open` [waits for it](bugs/client-announced-call-loses-event.md). If the file is open all the same, the LOOKUP finds it, and
+  its OPEN gets the handle without an `IN_CREATE`.
 
 Four daemons, 256 processes, one directory, files of 3,901 bytes; seconds, one run each at a load average of 120 on 32 cores:
 

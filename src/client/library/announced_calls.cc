@@ -26,6 +26,8 @@ struct MountRoot {
 
 struct State {
   WarmUp creates{kPlainCallCount, /*starts_warm=*/true};
+  /// It is never reset: a plain create of a lock file could overtake the event of its unlink.
+  WarmUp exclusive_creates{kPlainCallCount, /*starts_warm=*/true};
   WarmUp optional_creates{kPlainCallCount};  ///< Without O_EXCL and O_TRUNC, most find a file.
   WarmUp unlinks{kPlainCallCount, /*starts_warm=*/true};
   Mutex mutex;
@@ -148,6 +150,12 @@ int unlink_in_parent(const SplitPath& path, int parent) {
   return 0;
 }
 
+bool admit_create(int flags) {
+  if ((flags & O_EXCL) != 0) return state.exclusive_creates.admit_call();
+  return ((flags & O_TRUNC) != 0 || state.optional_creates.admit_call()) &&
+         state.creates.admit_call();
+}
+
 /// An `open` that the thread has announced.
 class AnnouncedCreate {
  public:
@@ -198,10 +206,7 @@ class AnnouncedCreate {
 std::optional<int> try_announced_create(int directory, const char* path, int flags, unsigned mode) {
   if ((flags & (O_CREAT | O_PATH | O_DIRECTORY)) != O_CREAT) return std::nullopt;
   const std::optional<SplitPath> split = split_store_path(directory, path);
-  if (!split || ((flags & (O_EXCL | O_TRUNC)) == 0 && !state.optional_creates.admit_call()) ||
-      !state.creates.admit_call()) {
-    return std::nullopt;
-  }
+  if (!split || !admit_create(flags)) return std::nullopt;
   const std::optional<ResolvedParent> parent = resolve_parent(directory, split->parent);
   return run_operation([&] {
     using enum AnnouncedCall::Kind;
@@ -218,6 +223,7 @@ std::optional<int> try_announced_create(int directory, const char* path, int fla
         result >= 0 ? identify_descriptor(result) : std::nullopt;
     if (file && file->device == split->mount->device) return result;
     if (is_announced) announce_call(*split->mount, {});
+    if (result == -EEXIST && (flags & O_EXCL) != 0) return result;
     state.creates.reset_count();
     // A repetition after EIO would wait for another timeout.
     return result >= 0 || result == -EIO || create.has_created() ? result : kUseMount;

@@ -333,8 +333,8 @@ def watch_through_the_library():
     assert libc.inotify_add_watch(libc.inotify_init(), b".", EVENT_MASK) >= 0
 
 
-@pytest.mark.parametrize("is_watch_known, max_lost_count", [(True, 0), (False, 1)])
-def test_watcher_gets_the_events_of_a_lock_file(start_store, is_watch_known, max_lost_count):
+@pytest.mark.parametrize("is_watch_known", [True, False])
+def test_watcher_gets_the_events_of_a_lock_file(start_store, is_watch_known):
     mount, count = start_store().mounts[0], 100
     instance, _ = add_watch(mount)
     with contextlib.ExitStack() as stack:
@@ -343,7 +343,8 @@ def test_watcher_gets_the_events_of_a_lock_file(start_store, is_watch_known, max
         if is_watch_known:
             clients[0].call(watch_through_the_library)
         call_concurrently(clients, cycle_lock_file, count)
-        assert read_events(instance).count("delete lock") >= len(clients) * count - max_lost_count
+        events = [event for event in read_events(instance) if event != "close_write lock"]
+        assert events == ["create lock", "delete lock"] * len(clients) * count
 
 
 def test_unreachable_directory_costs_one_timeout(start_store):

@@ -14,7 +14,7 @@ import pytest
 from support.client import Client, call_concurrently
 from support.inotify import add_watch, read_events
 from support.posix import expect_errno, open_descriptor
-from support.system import PRELOAD_PREFIX, pause_process
+from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -22,7 +22,7 @@ pytestmark = pytest.mark.sanitizer
 # See src/frontend/fuse/mount/announced_call.h.
 ANNOUNCE_CALL_COMMAND = 0x41104DD2
 CREATE_AHEAD_COMMAND = 0x40084DD3
-KIND_NONE, KIND_CREATE = 0, 1
+KIND_NONE, KIND_CREATE, KIND_UNLINK = 0, 1, 2
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
 RIVAL_COUNT = 64
 
@@ -129,8 +129,6 @@ def test_open_gets_a_file_that_has_been_replaced_since(directories, rank):
             b"data", b"successor"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the kernel raises IN_CREATE only for a name that it lacks")
 def test_watcher_without_the_library_sees_a_create_that_another_process_has_found(directories):
     instance, _ = add_watch(directories[0])
     with open(instance, "rb"), Client(directories[0]) as client, announce_rivals(directories[0]):
@@ -138,6 +136,82 @@ def test_watcher_without_the_library_sees_a_create_that_another_process_has_foun
         (directories[0] / "file").stat()
         client.call(finish_create, "file", b"data")
         assert "create file" in read_events(instance)
+
+
+def remove_ahead(name):
+    """Makes the library's calls up to its unlink."""
+    directory = os.open(".", os.O_DIRECTORY)
+    fcntl.ioctl(directory, ANNOUNCE_CALL_COMMAND,
+                struct.pack("QQ256s", KIND_UNLINK, os.fstat(directory).st_ino, name.encode()))
+
+
+def announce_and_unlink(name):
+    """The library itself omits the announcement while another test changes the mount table."""
+    with contextlib.suppress(OSError):
+        remove_ahead(name)
+    os.unlink(name)
+
+
+def open_and_get_path(name):
+    return os.readlink(f"/proc/self/fd/{os.open(name, os.O_RDONLY)}")
+
+
+@pytest.mark.parametrize("function", [
+    open_and_get_path, announce_and_unlink,
+    pytest.param(os.unlink, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="a plain unlink holds the directory's lock, which the create needs"))])
+def test_use_of_a_deferred_file_follows_its_create_event(directories, function):
+    instance, _ = add_watch(directories[0])
+    with (open(instance, "rb"), Client(directories[0]) as creator,
+          Client(directories[0]) as other, announce_rivals(directories[0])):
+        other.call(open_and_get_path, ".")
+        creator.call(create_ahead, "file")
+        other.start_call(function, "file")
+        if function is os.unlink:
+            other.finish_call()
+        time.sleep(0.1)
+        creator.call(finish_create, "file", b"")
+        result = other.finish_call() if function is not os.unlink else None
+        events = [event for event in read_events(instance) if event != "close_write file"]
+    if function is not open_and_get_path:
+        assert events == ["create file", "delete file"]
+    else:
+        assert (events, result) == (["create file"], str(directories[0] / "file"))
+
+
+def finish_removal(name):
+    with contextlib.suppress(InterruptedError):  # The daemon protects a successor.
+        os.unlink(name)
+
+
+def create_exclusively(name):
+    os.close(os.open(name, CREATE_FLAGS | os.O_EXCL))
+
+
+@pytest.mark.parametrize("rank, prefix", [
+    (0, PRELOAD_PREFIX), (1, PRELOAD_PREFIX),
+    pytest.param(0, (), marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="a plain create holds the directory's lock, which the unlink needs"))],
+    ids=["cached", "uncached", "plain"])
+def test_create_follows_the_event_of_an_announced_unlink(directories, rank, prefix):
+    for name in ("file", "other"):
+        (directories[rank] / name).touch()
+    instance, _ = add_watch(directories[0])
+    with (open(instance, "rb"), Client(directories[0]) as remover,
+          Client(directories[0], prefix) as creator):
+        with expect_errno(errno.EEXIST):  # A failure must not end the announcements.
+            creator.call(create_exclusively, "other")
+        remover.call(remove_ahead, "file")
+        creator.start_call(create_exclusively, "file")
+        if not prefix:
+            wait_until((directories[2] / "file").exists)
+        time.sleep(0.1)
+        remover.call(finish_removal, "file")
+        creator.finish_call()
+        assert read_events(instance) == ["delete file", "create file", "close_write file"]
+    assert (directories[2] / "file").exists()
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

@@ -1,5 +1,9 @@
 #include "frontend/fuse/operations/announced_calls.h"
 
+#include <algorithm>
+
+#include "base/condition.h"
+
 namespace mayfly {
 namespace {
 
@@ -8,15 +12,72 @@ namespace {
 constexpr Duration kMinDeferralGain = 1ms;
 constexpr int kDurationWeightDivisor = 8;
 
+constexpr Duration kEarlyChangeTimeout = 1s;
+constexpr Duration kEarlyChangePollInterval = 1ms;
+
+/// Bounds the rows of threads that have exited after their lookup.
+constexpr size_t kMaxEarlyLookupCount = 4096;
+
 uint64_t hash_announced_name(const EntryName& name) {
   return absl::HashOf(name.directory, name.name);
 }
 
 }  // namespace
 
-bool AnnouncedCalls::needs_exact_events(const EntryName& name) const {
+bool AnnouncedCalls::needs_exact_events(pid_t thread, const EntryName& name) const {
   const uint64_t hash = hash_announced_name(name);
-  return has_watcher_ || contended_names_[hash % contended_names_.size()] == hash;
+  if (has_watcher_ || contended_names_[hash % contended_names_.size()] == hash) return true;
+  return std::ranges::any_of(calls_, [&](const auto& row) {
+    const auto& [other, call] = row;
+    return other != thread &&
+           (call.changes_early(name) ||
+            (call.created_name == name.name && call.created_directory == name.directory));
+  });
+}
+
+void AnnouncedCalls::mark_contended(const EntryName& name) {
+  const uint64_t hash = hash_announced_name(name);
+  contended_names_[hash % contended_names_.size()] = hash;
+}
+
+bool AnnouncedCalls::has_early_change(pid_t thread, const EntryName& name) const {
+  return std::ranges::any_of(calls_, [&](const auto& row) {
+    return row.first != thread && row.second.changes_early(name);
+  });
+}
+
+Task<> AnnouncedCalls::wait_for_early_changes(pid_t thread, EntryName name) {
+  const Executor& executor = co_await CurrentExecutor();
+  const TimePoint deadline = executor.get_time() + kEarlyChangeTimeout;
+  while (has_early_change(thread, name) && executor.get_time() < deadline)
+    co_await sleep_for(kEarlyChangePollInterval);
+}
+
+Task<> AnnouncedCalls::withdraw_call(pid_t thread) {
+  auto row = calls_.extract(thread);
+  if (!row) co_return;
+  Call& call = row.mapped();
+  abandon_call(call, /*has_process_ended=*/false);
+  if (!call.created_directory) co_return;
+  EntryName name{*call.created_directory, std::move(call.created_name)};
+  mark_contended(name);
+  co_await wait_for_early_changes(thread, std::move(name));
+}
+
+void AnnouncedCalls::finish_create(pid_t thread, const EntryName& name) {
+  remove_call(thread);
+  for (auto& [other, call] : calls_) {
+    if (!call.changes_early(name)) continue;
+    if (call.removal) call.removal->is_contended = true;
+    if (call.deferred) call.deferred->has_raised_event = true;
+    mark_contended(name);
+  }
+}
+
+std::optional<EntryName> AnnouncedCalls::take_early_lookup(pid_t thread) {
+  if (early_lookups_.empty()) return std::nullopt;
+  auto row = early_lookups_.extract(thread);
+  return row ? std::optional(std::move(row.mapped())) : std::nullopt;
 }
 
 void AnnouncedCalls::add_create(pid_t thread, uint64_t handle, std::string name,
@@ -45,16 +106,18 @@ void AnnouncedCalls::remove_handle(uint64_t handle) {
 }
 
 bool AnnouncedCalls::skips_lookup(pid_t thread, const EntryName& name) {
+  take_early_lookup(thread);
   if (calls_.empty()) return false;
   for (auto& [other, call] : calls_) {
-    if (other == thread || !call.removal || call.removal->name != name) continue;
-    call.removal->is_contended = true;
-    const uint64_t hash = hash_announced_name(name);
-    contended_names_[hash % contended_names_.size()] = hash;
+    if (other == thread || !call.changes_early(name)) continue;
+    if (call.removal) call.removal->is_contended = true;
+    if (early_lookups_.size() == kMaxEarlyLookupCount) early_lookups_.clear();
+    if (call.deferred && thread != 0) early_lookups_[thread] = name;
+    mark_contended(name);
   }
   const auto call = calls_.find(thread);
   if (call == calls_.end() || call->second.created_name != name.name ||
-      std::exchange(call->second.was_looked_up, true)) {
+      std::exchange(call->second.created_directory, name.directory)) {
     return false;
   }
   // ENOENT would make the kernel drop its entry, which open files may still use.
@@ -75,7 +138,7 @@ auto AnnouncedCalls::find_removal(pid_t thread) const -> const Removal* {
 bool AnnouncedCalls::try_defer_create(pid_t thread, const DeferredCreate& create) {
   const auto own = calls_.find(thread);
   if (own == calls_.end() || !std::exchange(own->second.may_defer, false) ||
-      own->second.created_name != create.name.name || needs_exact_events(create.name)) {
+      own->second.created_name != create.name.name || needs_exact_events(thread, create.name)) {
     return false;
   }
   int other_count = 0;

@@ -31,6 +31,7 @@ class AnnouncedCalls {
     uint32_t mode = 0;
     OpenOptions options;
     std::optional<OpenedFile> file;  ///< Is set by `kCreateAheadCommand`.
+    bool has_raised_event = false;   ///< By the CREATE of another thread.
   };
 
   /// Closes the file of a create that no open will take. `has_process_ended` is false if its thread
@@ -48,10 +49,28 @@ class AnnouncedCalls {
     return !may_be_cached_ || may_be_cached_(name);
   }
 
-  /// A change outside the kernel's lock loses its inotify event if another thread uses the name
-  /// meanwhile. Returns whether that has happened to `name`, or a watcher is known.
-  bool needs_exact_events(const EntryName& name) const;
+  /// Returns whether `thread` must change `name` under the kernel's lock, because a watcher is
+  /// known or another thread contends for the name. Only the kernel raises inotify events.
+  bool needs_exact_events(pid_t thread, const EntryName& name) const;
   void record_watch() { has_watcher_ = true; }
+
+  /// Returns whether another thread than `thread` changes `name` ahead of its system call.
+  bool has_early_change(pid_t thread, const EntryName& name) const;
+
+  /// Waits for those system calls, which need the directory's lock: the request of `thread` must
+  /// not hold it. Gives up after a timeout, since their process may be stopped.
+  Task<> wait_for_early_changes(pid_t thread, EntryName name);
+
+  /// Ends the call of `thread`. If that is a create, its plain repetition then overtakes no early
+  /// change.
+  Task<> withdraw_call(pid_t thread);
+
+  /// Records that a CREATE of `thread` has succeeded, and ends its call.
+  void finish_create(pid_t thread, const EntryName& name);
+
+  /// Returns the name of the last lookup of `thread` if a deferred create had that name. The
+  /// creator replaces the kernel's entry, which an open file must therefore not use.
+  std::optional<EntryName> take_early_lookup(pid_t thread);
 
   /// An announcement lasts at most as long as the directory `handle` through which it was made.
   void add_create(pid_t thread, uint64_t handle, std::string name, AnnouncedCall::Kind kind);
@@ -82,13 +101,18 @@ class AnnouncedCalls {
   struct Call {
     uint64_t handle = 0;
     std::string created_name;
+    std::optional<FileId> created_directory;  ///< Is set by the lookup of `created_name`.
     AnnouncedCall::Kind create_kind = AnnouncedCall::Kind::kNone;
-    bool was_looked_up = false;
     bool may_defer = false;
     std::optional<Removal> removal;
     std::optional<DeferredCreate> deferred;
+
+    bool changes_early(const EntryName& name) const {
+      return (removal && removal->name == name) || (deferred && deferred->name == name);
+    }
   };
 
+  void mark_contended(const EntryName& name);
   void abandon_call(Call& call, bool has_process_ended);
 
   bool has_watcher_ = false;
@@ -97,6 +121,7 @@ class AnnouncedCalls {
   Duration mean_create_duration_ = 1ms;
   std::function<bool(const EntryName&)> may_be_cached_;
   absl::flat_hash_map<pid_t, Call> calls_;
+  absl::flat_hash_map<pid_t, EntryName> early_lookups_;
 };
 
 }  // namespace mayfly

@@ -74,10 +74,16 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
-  if (const auto* const created = resolver_.get_announced_calls().find_created_file(caller.thread);
+  AnnouncedCalls& announced = resolver_.get_announced_calls();
+  if (const auto* const created = announced.find_created_file(caller.thread);
       created != nullptr && created->file->attributes.id == file) {
     CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await take_created_file(caller));
     co_return co_await register_file(caller, opened, flags, opened.attributes.size == 0);
+  }
+  if (std::optional<EntryName> name = announced.take_early_lookup(caller.thread);
+      name && !resolver_.is_retrying(caller)) {
+    co_await announced.wait_for_early_changes(caller.thread, *std::move(name));
+    co_return Error{ESTALE};  // The repeated lookup finds the creator's entry.
   }
   // A descriptor of the read mount keeps its access after a `chmod`.
   const bool has_access = (has_open_flags(flags, ipc::kMappingOpenFlags) ||

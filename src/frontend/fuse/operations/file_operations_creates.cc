@@ -18,12 +18,15 @@ Task<Result<OpenedFile>> FileOperations::create_or_defer(Caller caller, EntryNam
   // Another node may have created the file since the kernel's lookup.
   create.options.required_access = get_required_access(flags);
   create.options.user = caller.user;
-  const Status access = co_await resolver_.check_access(caller, create.name.directory, W_OK | X_OK);
-  if (access && create.options.is_exclusive && announced.try_defer_create(caller.thread, create))
-    co_return Error{kCreateDeferred};
-  announced.remove_call(caller.thread);
-  CO_RETURN_IF_ERROR(access);
-  co_return co_await create_entry(std::move(create));
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, create.name.directory, W_OK | X_OK));
+  if (kind != kNone && create.options.is_exclusive) {
+    // The other thread needs the directory's lock, so the library's withdrawal waits for it.
+    if (announced.has_early_change(caller.thread, create.name)) co_return Error{EAGAIN};
+    if (announced.try_defer_create(caller.thread, create)) co_return Error{kCreateDeferred};
+  }
+  Result<OpenedFile> opened = co_await create_entry(create);
+  if (opened) announced.finish_create(caller.thread, create.name);
+  co_return opened;
 }
 
 Task<Result<OpenedFile>> FileOperations::create_entry(AnnouncedCalls::DeferredCreate create) {

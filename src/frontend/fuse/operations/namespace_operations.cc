@@ -48,7 +48,7 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
   AnnouncedCalls& announced = resolver_.get_announced_calls();
   if (const AnnouncedCalls::DeferredCreate* create = announced.find_created_file(caller.thread);
       create != nullptr && create->name == EntryName{directory, name}) {
-    co_return co_await look_up_created_name(create->name, create->file->attributes.id);
+    co_return co_await look_up_created_name(*create);
   }
   const bool is_skipped = announced.skips_lookup(caller.thread, {directory, name});
   if (const AnnouncedCalls::Removal* removal = announced.find_removal(caller.thread);
@@ -176,8 +176,11 @@ Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint6
                                                             AnnouncedCall call) {
   if (caller.thread == 0) co_return Error{EOPNOTSUPP};
   AnnouncedCalls& announced = resolver_.get_announced_calls();
+  if (call.kind == AnnouncedCall::Kind::kNone) {
+    co_await announced.withdraw_call(caller.thread);
+    co_return IoctlReply();
+  }
   announced.remove_call(caller.thread);
-  if (call.kind == AnnouncedCall::Kind::kNone) co_return IoctlReply();
   call.name.back() = '\0';
   EntryName name = {decode_inode_number(call.directory_inode), call.name.data()};
   if (!name.is_valid()) co_return Error{EINVAL};
@@ -196,7 +199,10 @@ Task<Result<IoctlReply>> NamespaceOperations::announce_call(Caller caller, uint6
 
 Task<Status> NamespaceOperations::remove_ahead(Caller caller, uint64_t handle, EntryName name) {
   AnnouncedCalls& announced = resolver_.get_announced_calls();
-  if (announced.needs_exact_events(name)) co_return Error{EOPNOTSUPP};
+  if (announced.needs_exact_events(caller.thread, name)) {
+    co_await announced.wait_for_early_changes(caller.thread, std::move(name));
+    co_return Error{EOPNOTSUPP};
+  }
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, name.directory, W_OK | X_OK));
   std::optional<Attributes> file;
   // Only an inode that the kernel has under this name can have a watch that awaits its removal.
@@ -208,6 +214,8 @@ Task<Status> NamespaceOperations::remove_ahead(Caller caller, uint64_t handle, E
       co_return Error{EOPNOTSUPP};
     }
   }
+  // Another call may have begun during the awaits.
+  if (announced.needs_exact_events(caller.thread, name)) co_return Error{EOPNOTSUPP};
   announced.add_removal(caller.thread, handle, {name, file});
   co_return co_await file_system_.unlink_file(name.directory, std::move(name.name));
 }
@@ -225,12 +233,17 @@ Task<Result<EntryReply>> NamespaceOperations::look_up_removed_name(
   co_return EntryReply{.attributes = kPlaceholderAttributes, .needs_alias = true};
 }
 
-/// Makes the kernel send a CREATE for the file that `kCreateAheadCommand` has created, or an OPEN
-/// if another thread has meanwhile given it the entry.
-Task<Result<EntryReply>> NamespaceOperations::look_up_created_name(EntryName name, FileId file) {
-  if (!resolver_.get_announced_calls().may_be_cached(name)) co_return Error{ENOENT};
+/// Makes the kernel send a CREATE, which raises IN_CREATE, for the file that `kCreateAheadCommand`
+/// has created. It sends an OPEN instead if an open file needs the entry, or the event is raised.
+Task<Result<EntryReply>> NamespaceOperations::look_up_created_name(
+    AnnouncedCalls::DeferredCreate create) {
+  const FileId file = create.file->attributes.id;
+  if (!resolver_.get_announced_calls().may_be_cached(create.name) ||
+      !(create.has_raised_event || page_cache_.is_file_open(file))) {
+    co_return Error{ENOENT};
+  }
   const Result<Attributes> current =
-      co_await file_system_.look_up_for_opening(name.directory, std::move(name.name));
+      co_await file_system_.look_up_for_opening(create.name.directory, std::move(create.name.name));
   if (!current || current->id != file) co_return Error{ENOENT};
   co_return EntryReply{*current};
 }

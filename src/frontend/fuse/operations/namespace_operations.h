@@ -71,7 +71,7 @@ class NamespaceOperations {
  private:
   Task<Status> remove_ahead(Caller caller, uint64_t handle, EntryName name);
   Task<Result<EntryReply>> look_up_removed_name(AnnouncedCalls::Removal removal);
-  Task<Result<EntryReply>> look_up_created_name(EntryName name, FileId file);
+  Task<Result<EntryReply>> look_up_created_name(AnnouncedCalls::DeferredCreate create);
 
   Executor& executor_;
   FileSystem& file_system_;
