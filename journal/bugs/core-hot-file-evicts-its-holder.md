@@ -9,9 +9,11 @@ State: fixed
   second. No echo returned. Its traffic meter counted bytes when they were queued, so it reported an idle node. And only
   received data excused missing echoes.
 - **Fix:** The meter counts the bytes that peers have acknowledged (`SIOCOUTQ`), for connections that have sent since its last
-  sample. They excuse missing echoes as received bytes do, for 18 s.
-- **Test:** `DataPathTest.NodeThatSendsABacklogIsNotEvicted`, `TcpTransportTest.CountsAcknowledgedBytesOnce`.
+  sample. They excuse missing echoes as received bytes do, for 18 s, if as many are still queued.
+- **Test:** `DataPathTest.NodeThatSendsABacklogIsNotEvicted`, `DataPathTest.SenderWithoutABacklogIsEvictedInTime`, `TcpTransportTest.CountsAcknowledgedBytesOnce`.
 - **Cost:** One `ioctl` for each active connection, twice a second. A node that can send but not receive large packets is
   evicted later if it has a backlog.
+- **Failed attempt:** At first any delivered data was an excuse. An independent tester (a model) showed that a node which drops
+  large incoming packets while it serves reads then stalled all writers for 21 s instead of 7.
 - **Rejected:** Counting at the socket write: 255 send buffers can hold a gigabyte. Assuming that the queue drains at the peak
   receive rate: a guess, and a node that has received little would be excused for minutes.

@@ -40,6 +40,10 @@ class LoadedCluster : public MembershipCluster {
           [](CallContext&, TransferRequest request) -> Task<Result<std::string>> {
             co_return std::move(request.data);
           });
+      get_endpoint(node).handle_calls<DownloadRequest>(
+          [](CallContext&, DownloadRequest) -> Task<Result<std::string>> {
+            co_return std::string(kTransferBytes, 'x');
+          });
     }
     EXPECT_TRUE(wait_for_all_leases());
   }
@@ -175,15 +179,23 @@ TEST(DataPathTest, NodeThatSendsABacklogIsNotEvicted) {
                  ? FrameAction::kDrop
                  : FrameAction::kDeliver;
     });
-    cluster.get_endpoint(kNonVoter).handle_calls<DownloadRequest>(
-        [](CallContext&, DownloadRequest) -> Task<Result<std::string>> {
-          co_return std::string(kTransferBytes, 'x');
-        });
     for (uint32_t index = 0; index < 64 * kNonVoter.value; ++index) {
       cluster.start_download({index % kNonVoter.value}, kNonVoter);
     }
     cluster.run_for(14s);
     return cluster.count_evictions() == 0;
+  });
+}
+
+TEST(DataPathTest, SenderWithoutABacklogIsEvictedInTime) {
+  check_rule("any_sender_is_excused", [](LoadedCluster& cluster) {
+    cluster.start_client(kClient, kNonVoter);
+    cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+    for (Duration elapsed{}; elapsed < kMaxStall; elapsed += 20ms) {
+      cluster.start_download({6}, kNonVoter);
+      cluster.run_for(20ms);
+    }
+    return cluster.count_evictions() == 1;
   });
 }
 

@@ -33,7 +33,7 @@ struct LoadRequest {
   static constexpr Channel kChannel = Channel::kControl;
 
   struct Reply {
-    bool is_moving_bulk = false;  ///< See `TrafficMeter`.
+    bool may_be_saturated = false;  ///< See `TrafficMeter`.
   };
 };
 

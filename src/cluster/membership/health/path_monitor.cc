@@ -71,7 +71,7 @@ PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
       });
   endpoint.handle_calls<LoadRequest>(
       [this](CallContext&, LoadRequest) -> Task<Result<LoadRequest::Reply>> {
-        co_return LoadRequest::Reply{meter_.is_moving_bulk()};
+        co_return LoadRequest::Reply{meter_.may_be_saturated()};
       });
   endpoint.handle_calls<PathVerificationRequest>(
       [this](CallContext&, PathVerificationRequest request) { return verify_path(request); });
@@ -154,7 +154,7 @@ Task<PathMonitor::Verdict> PathMonitor::judge_path(NodeId peer, LeaseId peer_lea
   const bool is_worse = co_await is_outlier(peer, measurement, references);
   if (!is_worse && !is_bug_planted("references_ignored")) co_return Verdict::kNotDegraded;
   const bool may_be_saturated =
-      observations->peer_load->is_moving_bulk && !measurement.indicates_loss();
+      observations->peer_load->may_be_saturated && !measurement.indicates_loss();
   co_return may_be_saturated ? Verdict::kBlockedUnderLoad : Verdict::kDegraded;
 }
 

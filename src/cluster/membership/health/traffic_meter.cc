@@ -23,6 +23,7 @@ TrafficMeter::TrafficMeter(Executor& executor, Endpoint& endpoint)
 
 Task<> TrafficMeter::run_sampling() {
   double peak_rate = 0;
+  uint64_t backlog_bytes = 0;
   while (true) {
     const TimePoint start_time = executor_.get_time();
     const EndpointTraffic start = endpoint_.get_traffic();
@@ -35,17 +36,24 @@ Task<> TrafficMeter::run_sampling() {
     };
     const uint64_t received_bytes = subtract_echoes(end.received_bytes - start.received_bytes);
     // The replies to all readers of one file are queued at once, and then take seconds to leave.
-    const uint64_t sent_bytes = subtract_echoes(is_bug_planted("queued_bytes_count_as_sent")
-                                                    ? end.sent_bytes - start.sent_bytes
-                                                    : endpoint_.take_acknowledged_bytes());
+    const uint64_t queued_bytes = end.sent_bytes - start.sent_bytes;
+    const uint64_t acknowledged_bytes = is_bug_planted("queued_bytes_count_as_sent")
+                                            ? queued_bytes
+                                            : endpoint_.take_acknowledged_bytes();
+    backlog_bytes += queued_bytes;
+    backlog_bytes -= std::min(backlog_bytes, acknowledged_bytes);
+    const uint64_t sent_bytes = subtract_echoes(acknowledged_bytes);
     const uint64_t other_bytes =
         sent_bytes + (end.served_call_count - start.served_call_count) * kEquivalentBytesPerCall;
     const double receive_rate = static_cast<double>(received_bytes) / seconds;
     peak_rate = std::max(peak_rate, receive_rate);
     const double busy_rate = std::max(kMinBusyBytesPerSecond, peak_rate / kBusyRateDivisor);
     if (is_bug_planted("busy_node_suspected")) continue;
-    is_moving_bulk_ =
-        std::max(receive_rate, static_cast<double>(sent_bytes) / seconds) >= busy_rate;
+    const bool is_sending_bulk = static_cast<double>(sent_bytes) / seconds >= busy_rate;
+    // Frames that a closed connection has dropped are never acknowledged.
+    if (!is_sending_bulk && queued_bytes <= acknowledged_bytes) backlog_bytes = 0;
+    const bool has_backlog = backlog_bytes >= sent_bytes || is_bug_planted("any_sender_is_excused");
+    may_be_saturated_ = receive_rate >= busy_rate || (is_sending_bulk && has_backlog);
     const double other_rate = static_cast<double>(other_bytes) / seconds;
     is_busy_ = receive_rate + other_rate >= busy_rate;
     is_near_peak_ = is_busy_ &&

@@ -20,8 +20,9 @@ class TrafficMeter {
   /// As `is_busy`, with a quarter of the peak receive rate in one direction.
   bool is_near_peak() const { return is_near_peak_; }
 
-  /// Returns whether the node has just received or delivered much data, so large packets pass.
-  bool is_moving_bulk() const { return is_moving_bulk_; }
+  /// Returns whether the node has just received much data, or has delivered much and has as much
+  /// still queued. Delivering alone is no excuse: large packets may fail to arrive.
+  bool may_be_saturated() const { return may_be_saturated_; }
 
  private:
   Task<> run_sampling();
@@ -31,7 +32,7 @@ class TrafficMeter {
   uint64_t echo_bytes_ = 0;  ///< Since the last sample.
   bool is_busy_ = false;
   bool is_near_peak_ = false;
-  bool is_moving_bulk_ = false;
+  bool may_be_saturated_ = false;
 };
 
 }  // namespace mayfly
