@@ -488,6 +488,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A cut-off node's mappings and `sendfile` returned old bytes after another node's `close`](bugs/mount-isolated-node-maps-stale-bytes.md)
 - [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
 - [LMDB on several nodes is not refused, and loses commits](bugs/mount-lmdb-loses-commits.md)
+- [A long `RWF_APPEND` gave `EIO` beside another node's idle writer](bugs/mount-long-rwf-append-gives-eio.md)
 - [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
 - [A directory was listed as empty after another node had moved it during a local `rename` or `rmdir`](bugs/mount-moved-directory-is-listed-as-empty.md)
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)

@@ -43,6 +43,19 @@ def test_rwf_append_follows_another_nodes_append_after_a_write(paths, write_uncl
     assert paths[2].read_bytes() == b"header,first,second"
 
 
+@pytest.mark.parametrize("record", [bytes(range(251)) * 5000, b"c" * MIB],
+                         ids=["distinct", "repeated"])
+def test_long_rwf_append_succeeds_beside_another_nodes_idle_writer(paths, record):
+    paths[1].write_bytes(b"a" * 100)
+    with open_descriptor(paths[1], os.O_WRONLY), open_descriptor(paths[0], os.O_WRONLY) as writer:
+        os.lseek(writer, 0, os.SEEK_END)
+        os.write(writer, b"b" * 80)
+        os.fstat(writer)
+        assert os.pwritev(writer, [record], 0, os.RWF_APPEND) == len(record)
+    is_intact = paths[2].read_bytes() == b"a" * 100 + b"b" * 80 + record
+    assert is_intact
+
+
 def test_rwf_append_follows_an_unclosed_append_after_an_asynchronous_write(paths, write_unclosed):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
         transfer_asynchronously(writer, bytearray(b"header,"), is_write=True)

@@ -53,6 +53,7 @@ auto WriteCalls::store_request(Request request, WriteAttempt& attempt,
   Write write{request, attempt, handle, handle.run, size.expected};
   if (write.run && (write.run->thread != attempt.thread || write.run->range.end != request.offset))
     write.run.reset();
+  const uint64_t serial = size.serial;
   const Result<StoredRange> stored = co_await place_and_store(write, allows_direct_short_count);
   const uint64_t end = request.offset + request.bytes.size();
   handle.remainder = {};
@@ -70,7 +71,8 @@ auto WriteCalls::store_request(Request request, WriteAttempt& attempt,
     handle.run = {attempt.thread,
                   {write.run ? write.run->range.begin : request.offset, end},
                   attempt.is_append,
-                  stored->offset + stored->length};
+                  stored->offset + stored->length,
+                  write.expected_size < end ? std::optional(serial) : std::nullopt};
     if (write.remainder.length > stored->length)
       handle.remainder = {write.remainder.system_call, write.remainder.length - stored->length};
     co_return stored;
@@ -393,7 +395,10 @@ Task<Result<std::optional<uint64_t>>> WriteCalls::find_index(Write& write, bool 
   // The kernel raises its size only at the end of a call, and splits a cached one at pages.
   if (size < write.offset && size >= write.run->range.begin)
     co_return std::optional(write.offset - size);
-  const bool is_first = (size == write.offset && write.is_size_exact) ||
+  // Unless the server has changed the size, only the return of a call can have raised it.
+  const std::optional<uint64_t> serial = write.run->extension_serial;
+  const bool has_returned = serial && write.handle.size->is_unchanged_since(*serial);
+  const bool is_first = (size == write.offset && (write.is_size_exact || has_returned)) ||
                         (!write.file.is_direct && write.offset % get_page_size() != 0);
   co_return is_first ? std::optional<uint64_t>(0) : std::nullopt;
 }

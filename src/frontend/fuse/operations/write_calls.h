@@ -71,6 +71,8 @@ class WriteCalls {
     ByteRange range;
     bool is_append = false;
     uint64_t stored_end = 0;
+    /// `KernelSize::serial` at the arrival of the last request, if that one extended the size.
+    std::optional<uint64_t> extension_serial;
   };
 
   /// The rest of a call whose flags contradict those of its descriptor.
