@@ -69,6 +69,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A mapping of the read mount misses its own node's unsynced writes](bugs/mount-read-mount-mapping-misses-local-writes.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
+- [An open with `O_TRUNC` hides a concurrent sync from mappings until its descriptor is used](bugs/mount-truncating-open-hides-concurrent-sync.md)
 - [`msync` drops stores into a range that another node has added with a `write` and not synced](bugs/mount-unsynced-extension-drops-mapped-stores.md)
 
 ### Operation
@@ -549,6 +550,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
+- [After an open with `O_TRUNC` beside another node's sync, later syncs left the kernel's size at 0](bugs/mount-truncating-open-loses-later-sizes.md)
 - [Before Enterprise Linux 8.10, a file that is open could show its old bytes after `O_TRUNC`](bugs/mount-truncating-open-keeps-pages.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
 - [With two members, a mapping never showed a write whose `close` had returned during its node's pause](bugs/mount-two-members-keep-stale-mapping.md)

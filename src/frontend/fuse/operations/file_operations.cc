@@ -140,6 +140,7 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, WriteAttemp
     co_await page_cache_.write_back_pages(file, offset, payload.bytes);
     co_return size;
   }
+  page_cache_.record_use(file);
   const auto mode = append_modes_.find({info.fh, thread});
   const Result<WriteCalls::StoredRange> stored = co_await write_calls_->store_request(
       {file, offset, payload.bytes, info.flags,
@@ -225,6 +226,8 @@ Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   using enum WriterProcesses::FlushCause;
   if (get_file(info).is_for_mapping || std::exchange(files_.at(info.fh).is_moving, false))
     co_return {};
+  if (page_cache_.end_truncating_open(get_file(info)))
+    co_await page_cache_.restore_size(get_file(info).id);
   if (get_file(info).is_read_write) {
     co_await page_cache_.recover_dropped_pages(get_file(info).id);
     co_await page_cache_.check_omitted_tail(get_file(info).id, /*has_inode_lock=*/false);
@@ -337,7 +340,8 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
   files_.emplace(file.handle.value, file);
   const bool is_empty =
       (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));
-  Status added = co_await page_cache_.add_file(file, opened.attributes, is_empty);
+  Status added =
+      co_await page_cache_.add_file(file, opened.attributes, is_empty, (flags & O_TRUNC) != 0);
   if (added && file.is_writable && caller.thread == 0 && locks_from_end_ != nullptr)
     added = co_await locks_from_end_->add_hidden_opener(file.id);
   const bool may_have_remote_writer =

@@ -25,6 +25,7 @@ Task<Result<ClientWriteResult>> SharedMemoryWrites::write_bytes(ClientWrite writ
   const absl::Cleanup releaser = [&] { release_file(file.id); };
   if (!active.size) active.size = notifier_.get_sizes().get_size(file.id);
   active.size->emptying_handles.erase(file.handle);
+  page_cache_.record_use(file);
   const uint64_t truncate_serial = get_truncate_serial(file.id);
   CO_RETURN_IF_ERROR(co_await store_bytes(file, write));
   // No barrier waits for this, since its caller may hold a lock that this needs.

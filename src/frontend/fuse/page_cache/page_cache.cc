@@ -62,7 +62,8 @@ void PageCache::record_writeback_error(CachedFile& cached, const Error& error) {
     cached.writeback_errors.try_emplace(file.handle, error.to_errno());
 }
 
-Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is_emptied) {
+Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is_emptied,
+                                 bool is_truncating) {
   // Pages would cost each write an invalidation.
   if (file.is_writable) co_await forget_retained_file(file.id);
   FilePointer& slot = files_[file.id];
@@ -89,6 +90,8 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   }
   cached.open_serial = ++serial_;
   const bool is_first_reader = (!file.is_writable || file.is_read_write) && !has_readers(file.id);
+  if (is_truncating) cached.truncating_handles.insert(file.handle);
+  cached.has_concurrent_update = !cached.handles.empty() || attributes.has_several_writers;
   cached.handles.push_back(file);
   if (file.is_read_write) {
     if (cached.read_write_count++ == 0) cached.has_unrecorded_pages = cached.has_pages;
@@ -104,6 +107,8 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   // Opens wait in place of RELEASE requests, which would take the background slots of READs.
   co_await closed_file_slots_.acquire(1);
   if (is_emptied) cached.has_unrecorded_pages = false;
+  // The primary would not repeat a size that it has delivered since the truncate.
+  if (cached.may_lose_size()) CO_RETURN_IF_ERROR(co_await page_extents_.revoke_report(file.id));
   // No page may be read during `apply_external_extension`.
   if (is_first_reader && !cached.has_pages && cached.is_updating()) co_await cached.lock_updates();
   // This ends the deferrals of the nodes that have found no reader; see fs/cache/mount_updates.cc.
@@ -124,12 +129,29 @@ Task<> PageCache::remove_file(KernelFile file) {
   cached.writeback_errors.erase(file.handle);
   if (!file.is_writable) --cached.read_only_count;
   if (file.is_read_write) --cached.read_write_count;
+  record_use(file);
   if (!cached.handles.empty()) co_return;
   if (!file.is_writable && cached.is_quiescent && !cached.is_updating()) {
     retain_file(cached);
   } else if (!cached.has_pages && !cached.is_updating()) {
     erase_file(file.id);
   }
+}
+
+bool PageCache::end_truncating_open(KernelFile file) {
+  const FilePointer cached = find_file(file.id);
+  if (!cached || cached->truncating_handles.erase(file.handle) == 0) return false;
+  return cached->has_concurrent_update && has_readers(file.id);
+}
+
+void PageCache::record_use(KernelFile file) {
+  if (end_truncating_open(file)) executor_.spawn(restore_size(file.id));
+}
+
+Task<> PageCache::restore_size(FileId file) {
+  const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+  if (attributes)
+    std::ignore = co_await revalidate_file(*attributes, /*may_have_inode_lock=*/false);
 }
 
 bool PageCache::is_file_open(FileId file) const {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include "frontend/fuse/page_cache/mapped_pages.h"
@@ -46,9 +47,20 @@ class PageCache {
   void record_explicit_invalidation() { does_load_drop_pages_ = false; }
 
   /// Registers `file`, even on failure, and revalidates it. With `is_emptied`, the kernel sets the
-  /// size to 0 after the reply.
-  Task<Status> add_file(KernelFile file, Attributes attributes, bool is_emptied);
+  /// size to 0 after the reply. With `is_truncating` (O_TRUNC), that can undo later updates.
+  Task<Status> add_file(KernelFile file, Attributes attributes, bool is_emptied,
+                        bool is_truncating = false);
   Task<> remove_file(KernelFile file);
+
+  /// Records a use of `file`, which proves that its open has returned. Returns whether that open
+  /// may have undone an update of the kernel's size, so that `restore_size` must follow.
+  bool end_truncating_open(KernelFile file);
+
+  /// As `end_truncating_open`, but starts `restore_size` itself. It does not wait for it.
+  void record_use(KernelFile file);
+
+  /// Revalidates `file` for a request without the inode lock. The next `read` reports a failure.
+  Task<> restore_size(FileId file);
 
   /// Starts dropping the pages of `file` if `remove_file` has removed its last handle, and has not
   /// retained it.
@@ -224,6 +236,7 @@ class PageCache {
     Attributes validated;  ///< The kernel has no page older than this state of the inode.
     absl::InlinedVector<KernelFile, 1> handles;
     absl::flat_hash_map<FileHandle, int> writeback_errors;
+    absl::flat_hash_set<FileHandle> truncating_handles;  ///< Their opens may not have returned.
     size_t read_write_count = 0;
     size_t read_only_count = 0;
     size_t write_back_count = 0;             ///< Calls of `write_back_file` in progress.
@@ -250,6 +263,7 @@ class PageCache {
     bool needs_link_count = false;      ///< `repair_link_count` holds the inode lock.
     bool is_quiescent = false;          ///< `validated` has no writer, and the kernel has its size.
     bool has_deferred_size_update = false;  ///< `serve_size_update` has returned without one.
+    bool has_concurrent_update = false;     ///< One of `truncating_handles` may undo an update.
     size_t propagating_resize_count = 0;    ///< Calls of `propagate_resize` in progress.
     uint64_t remote_resize_count = 0;       ///< See `get_remote_resize_count`.
     uint64_t open_serial = 0;               ///< Identifies the last `add_file`.
@@ -265,6 +279,10 @@ class PageCache {
     bool is_older_than(const Attributes& attributes) const;
     bool needs_update(const Attributes& attributes) const;
     bool needs_polling() const { return read_only_count > 0 && read_write_count == 0; }
+    /// Returns whether the size that readers use may still be set to 0 without a request.
+    bool may_lose_size() const {
+      return !truncating_handles.empty() && read_only_count + read_write_count > 0;
+    }
     bool is_updating() const { return update_mutex && update_mutex->get_acquired_amount() > 0; }
     Task<Credit> lock_updates();
   };

@@ -21,14 +21,20 @@ Task<MountState> PageCache::update_mount(MountUpdate update) {
     if (!find_file(file)) descriptors_.close_file(file);
   } else if (update.action == MountAction::kResize) {
     ++find_file(file)->remote_resize_count;
+    find_file(file)->has_concurrent_update = true;
     if (has_readers(file)) co_await serve_size_update(find_file(file));
   } else if (update.action == MountAction::kRevalidate) {
     mark_outdated(file);  // The writer may not have published its changes.
     const Result<Attributes> attributes = co_await file_system_.measure_attributes(file);
     if (attributes) std::ignore = co_await revalidate_file(*attributes);
   } else if (update.action == MountAction::kApplyChanges) {
-    const Status status = co_await apply_changes(find_file(file), std::move(update.changes));
-    if (status) state.page_extent = page_extents_.report_extent(file);
+    const FilePointer cached = find_file(file);
+    const bool may_lose_size = cached->may_lose_size();
+    cached->has_concurrent_update = true;
+    const Status status = co_await apply_changes(cached, std::move(update.changes));
+    // Without an extent, the primary's next round has the size again.
+    if (status && !may_lose_size && !cached->may_lose_size())
+      state.page_extent = page_extents_.report_extent(file);
     if (!status && is_file_open(file)) mark_outdated(file);
   }
   state.has_readers = has_readers(file);

@@ -367,6 +367,7 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
   if (!cached.needs_update(attributes)) co_return true;
   cached.is_quiescent = false;
   const uint64_t outdated_serial = cached.outdated_serial;
+  const bool may_lose_size = cached.may_lose_size();
   if (cached.is_older_than(attributes)) {
     CO_RETURN_IF_ERROR(
         co_await drop_stale_pages(cached, {attributes.id, 0, kMaxFileSize}, attributes.is_damaged));
@@ -377,7 +378,7 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
   }
   const Result<bool> is_updated = co_await try_update_size(cached, attributes, call_serial);
   if (cached.outdated_serial != outdated_serial || cached.forced_reply ||
-      cached.has_overdue_reply) {
+      cached.has_overdue_reply || may_lose_size) {
     cached.is_quiescent = false;
   }
   co_return cached.handles.empty() ? true : is_updated;

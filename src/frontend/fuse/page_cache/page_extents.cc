@@ -36,6 +36,12 @@ Task<Status> PageExtents::announce_range(FileRange range) {
   co_return co_await announce_pages(range.file);
 }
 
+Task<Status> PageExtents::revoke_report(FileId file) {
+  const auto report = reports_.find(file);
+  if (report == reports_.end() || report->second.is_void) co_return {};
+  co_return co_await announce_pages(file);
+}
+
 std::optional<ByteRange> PageExtents::report_extent(FileId file) {
   const auto found = extents_.find(file);
   const ByteRange extent = found == extents_.end() ? ByteRange() : found->second;

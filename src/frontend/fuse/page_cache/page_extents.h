@@ -32,6 +32,9 @@ class PageExtents {
   /// Returns a range beyond which `add_pages` will first tell the primary, if it can promise one.
   std::optional<ByteRange> report_extent(FileId file);
 
+  /// Makes the primary forget the extent of `file`, and the size that it has delivered.
+  Task<Status> revoke_report(FileId file);
+
  private:
   struct Report {
     ByteRange extent;
