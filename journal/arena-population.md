@@ -29,3 +29,8 @@ store has reached its peak, it reuses its pages and nothing changes.
 |---|---|
 | Without | 2.44, 0.96, 1.04, 0.72 |
 | With | 0.81, 0.78, 0.54, 0.67 |
+
+## On an idle VM
+
+Three alternating runs of the main job at `5a1c083e` and at `41f536c9`, which has this and other changes, on a VM whose host was noisy:
+writing the intermediates took 0.85, 1.05 and 1.66 s before, and 0.90, 1.32 and 1.01 s after. So **no gain was shown** there.

@@ -75,3 +75,29 @@ I first suspected the SSD for the slow checkpoint, and then the count of calls a
 
 Question, written beforehand: do the fixes for the hot holder, the shared checkpoint, the removals and the stage-out work between
 machines, and what share of the rate does the job keep now? 16 machines run both commits alternately, and 256 the new one.
+
+The method is the same, on other machines. Raw TCP gave 245 MiB/s a node on 16 machines and 170 on 256, once each. Seconds:
+
+| | 16, `66544407` | 16, `851fb617` | 256, `537f0148` | The same, ranks 0 to 3 destroyed |
+|---|---|---|---|---|
+| Stage-in | 11.1, 11.3, 13.6 | 8.8, 6.6, 14.6 | 25.3 | 17.2 |
+| Read projections | 6.2, 5.7, 5.2 | 4.4, 4.1, 5.7 | 12.0 | 6.7 |
+| Read slabs | 3.6, 4.1, 4.1 | 2.1, 2.8, 2.9 | 25.6 | 25.7 |
+| Write intermediates | 18.0, 20.0, 13.2 | 7.3, 6.9, 6.3 | 14.1 | 16.9; survivors 13.2 |
+| Read intermediates | 9.9, 11.8, 8.6 | 7.1, 7.8, 6.2 | 15.6 | 17.2 |
+| Write the shared checkpoint | 12.8, 15.1, 13.3 | 1.9, 2.0, 2.3 | 4.2 | 3.8 |
+| Write results | 5.0, 4.8, 4.8 | 1.9, 2.0, 2.1 | 3.5 | 4.1 |
+| Remove intermediates | 5.6, 4.8, 5.3 | 0.8, 0.5, 0.7 | 1.3 | 2.7 |
+| Stage-out | 13.9, 8.2, 10.8 | 8.3, 9.2, 8.1 | 13.8 | 18.0 |
+| All phases, with staging | 91.0, 92.8, 83.3 | 46.4, 45.0, 52.0 | 124.7 | 121.8 |
+| Evictions of live nodes | 0 | 0 | 0 | 1 |
+| Requests of stage-in, busiest node over the mean | 1.42, 1.42, 1.57 | 1.31, 1.22, 1.40 | 1.77 | 1.69 |
+| The same for the workers | 1.14, 1.21, 1.19 | 1.24, 1.29, 1.26 | 3.2 | 3.1 |
+
+- The job takes half the time on 16 machines. On 256 it takes two thirds, but those were other machines than before. The share that it keeps
+  is 37%, or 54% relative to raw TCP: **still missed**.
+- No call failed and no byte was wrong. The chassis was evicted 4.0 to 4.6 s after its destruction.
+- No path was judged degraded. But in the run with the chassis, the lease of rank 237 expired during the slab reads, so that run **failed** its
+  eviction count. Probably the overflowing link [dropped its renewals](bugs/core-saturated-link-evicts.md).
+- The slab reads are now the longest phase, and slower than before (20 to 23 s). I did not trace that; prefetching more for each node would
+  put more load on the same few holders. Spreading a hot file over its readers would remove both this time and the eviction.

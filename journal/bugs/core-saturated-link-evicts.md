@@ -17,3 +17,5 @@ State: open
   had an eviction: one flow fills the link's queue. Pausing an urgent migration while peers measure its node, and
   repeating a measurement that overlapped a page, left 3 of 8: a page can outlast the measurement, and other nodes
   send backfill too. That also delays the eviction of a lossy node by 4.5 s, so it was removed.
+- **On 256 machines:** The holder of a file that all nodes read lost its lease in 1 of 2 [runs of the main job](../main-job-on-256-machines.md#the-second-run),
+  and rejoined after 3.6 s. No call failed.
