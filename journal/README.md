@@ -755,6 +755,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Two unpublished directories with one name blocked every restart](bugs/staging-reused-directory-name-blocks-restart.md)
 - [A second restart forgot a committed result that a recovery had set aside for its case](bugs/staging-second-restart-forgets-case-collision.md)
 - [A COMMAND that exited with 0 after `SIGTERM` gave exit code 0 and a report that did not verify](bugs/staging-signalled-job-exits-with-0.md)
+- [A job could exit with 143 after `SIGTERM` to the supervisor of one node](bugs/staging-one-signalled-node-fails-job.md)
 - [A slow archive took all of the job's time, and `--fallback-dir` received nothing](bugs/staging-slow-archive-skips-fallback.md)
 - [A slow `fsync` was taken for a hung archive](bugs/staging-slow-fsync-is-taken-for-hang.md)
 - [Stage-in changed the other hard links of a file that it replaced](bugs/staging-stage-in-overwrites-hard-links.md)

@@ -38,8 +38,10 @@ uint32_t SchedulerWatch::query_signal_count() const {
     if (addresses.size() == kQueriedSupervisorCount) break;
     if (!node.is_excluded()) addresses.push_back(node.supervisor);
   }
-  for (const Result<uint32_t>& count : call_servers(addresses, store_.secret, GetSignalCount{}, {},
-                                                    [](uint32_t) { return true; })) {
+  // The supervisor that replies first may be the only one that has received a signal.
+  const auto is_sufficient = [](uint32_t count) { return count == 0; };
+  for (const Result<uint32_t>& count :
+       call_servers(addresses, store_.secret, GetSignalCount{}, {}, is_sufficient)) {
     if (count) return *count;
   }
   return 0;

@@ -149,6 +149,21 @@ def test_job_keeps_a_node_that_is_signalled_during_the_stage_in(store, tmp_path)
     assert sorted(os.listdir(tmp_path / "out")) == ["0", "1", "2"]
 
 
+def test_job_finishes_if_the_only_signalled_supervisor_replies_first(store, tmp_path):
+    script = (f'mkdir "$MAYFLY_ROOT/out"; touch {tmp_path}/started; '
+              f"until [ -e {tmp_path}/may_exit ]; do sleep 0.01; done")
+    job = store.spawn_cli("run", *store.get_options(3), "--stage-out", "/out", tmp_path / "out",
+                          "--", "sh", "-ec", script)
+    wait_until((tmp_path / "started").exists)
+    *other_pids, signalled_pid = [store.get_node(rank)["supervisor_pid"] for rank in range(3)]
+    os.kill(signalled_pid, signal.SIGTERM)
+    signal_processes(other_pids, signal.SIGSTOP)
+    (tmp_path / "may_exit").touch()
+    time.sleep(0.2)
+    signal_processes(other_pids, signal.SIGCONT)
+    wait_for_exit(job)
+
+
 @pytest.mark.parametrize("has_remote_hosts", [False, True])
 def test_killed_open_mpi_leaves_no_session_directory(request, store, tmp_path, has_remote_hosts):
     if has_remote_hosts:
