@@ -34,3 +34,12 @@ store has reached its peak, it reuses its pages and nothing changes.
 
 Three alternating runs of the main job at `5a1c083e` and at `41f536c9`, which has this and other changes, on a VM whose host was noisy:
 writing the intermediates took 0.85, 1.05 and 1.66 s before, and 0.90, 1.32 and 1.01 s after. So **no gain was shown** there.
+
+A direct comparison at `21eb340a`, with and without the thread in turn, on such a VM:
+
+| Seconds | With | Without |
+|---|---|---|
+| `write-intermediates` | 0.92, 1.12, 0.84, 0.97, 1.35, 1.63 | 1.07, 1.18, 0.97, 0.89, 1.69, 1.58 |
+| The whole job | 4.48, 4.38, 3.50, 3.75, 5.69, 5.95 | 4.52, 4.35, 3.74, 3.46, 6.35, 5.78 |
+
+It wins four of six pairs in that phase and three in the whole job. Unless a quiet VM shows a gain, it should be removed.
