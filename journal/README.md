@@ -44,6 +44,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
+- [Three of 100,000 simulator seeds fail](bugs/core-three-simulator-seeds-fail.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
 
 ### Mount

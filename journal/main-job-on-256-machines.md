@@ -101,3 +101,8 @@ The method is the same, on other machines. Raw TCP gave 245 MiB/s a node on 16 m
   eviction count. Probably the overflowing link [dropped its renewals](bugs/core-saturated-link-evicts.md).
 - The slab reads are now the longest phase, and slower than before (20 to 23 s). I did not trace that; prefetching more for each node would
   put more load on the same few holders. Spreading a hot file over its readers would remove both this time and the eviction.
+
+## On one machine
+
+At `02f04589`, the same storm with one process and four small projections a node passed with 256 daemons of 64 MiB. With 1,000 it **failed**:
+`mayfly-bench` exited with an error after the stage-in. Its message was not kept, and the cause is unknown.
