@@ -47,3 +47,18 @@ step's input, the last step's results, teardown, and the job's own barriers and 
 
 The job is in lockstep on purpose. If unsynchronized processes spent a third of their time waiting for a
 shared cap, the archive would be nearly saturated throughout, and no overlap could help.
+
+## The drain's minimum share
+
+Strict priority [starved the drain](bugs/staging-input-reads-starve-drain.md). Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Promote an operation that has waited for some time | A commit is dozens of sequential calls. Each would pay that time, and then the queue of the demanded reads |
+| The drain always goes first | A program that declares faster than the archive copies would get no input |
+| A share in each of the three queues | A node's thread slots are held by reads that wait for permits. Every fourth release is still seconds apart |
+| **A share at the grantor, and one extra slot in a node's two queues** | A call without bytes waits for nothing. The extra slot needs no thread, because its holder queues in the pool |
+
+The grantor needs no account of the other operations. An operation that has overtaken them suspends the drain's precedence for four
+times its transfer time, plus four times its part of the concurrency. In the simulator, with four nodes saturating either limit, the drain
+gets 18 to 26 of about 100 operations a second, which is the test's range; it got none before.

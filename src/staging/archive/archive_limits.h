@@ -12,7 +12,8 @@ struct ArchiveLimits {
   bool is_unlimited() const { return bytes_per_second == 0 && concurrency == 0; }
 };
 
-/// A waiting operation starts before all waiting operations of a later enumerator.
+/// A waiting operation starts before all waiting operations of a later enumerator, apart from the
+/// drain's minimum share.
 enum class ArchivePriority : uint8_t {
   kDemand,      ///< A system call of the application waits for it.
   kForeground,  ///< A staging command waits for it.
@@ -23,6 +24,7 @@ enum class ArchivePriority : uint8_t {
 struct ArchiveOperation {
   ArchivePriority priority = ArchivePriority::kForeground;
   uint64_t byte_count = 0;  ///< An upper bound on the file data that it reads and writes.
+  bool is_drain = false;    ///< It belongs to a precopy or a checkpoint, which must never starve.
 
   bool is_valid() const { return priority <= ArchivePriority::kBackground; }
 };

@@ -164,10 +164,11 @@ class ArchiveSource final : public ImportSource {
 
   Task<Result<uint64_t>> read_range(SourceFile file, uint64_t begin, uint64_t end,
                                     std::stop_token promotion, BlockHandler on_blocks) override {
-    const bool is_background = co_await background_reads_.acquire_slot({}, promotion);
-    if (!is_background) co_await demanded_reads_.acquire_slot({});
+    auto slot = co_await background_reads_.acquire_slot({}, promotion);
+    const bool is_background = slot.has_value();
+    if (!is_background) slot = co_await demanded_reads_.acquire_slot({});
     const absl::Cleanup release_slot = [&] {
-      (is_background ? background_reads_ : demanded_reads_).release_slot();
+      (is_background ? background_reads_ : demanded_reads_).release_slot(*slot);
     };
     VersionReader reader(environment_.archive, std::move(file), {begin, end},
                          get_piece_size(is_background ? slot_count_ : demanded_read_count_));

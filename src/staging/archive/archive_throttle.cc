@@ -43,7 +43,7 @@ ArchiveThrottle::ArchiveThrottle(Executor& executor, Endpoint& endpoint,
       options_(std::move(options)),
       background_queue_(executor, {}),
       thread_queue_(executor, {.concurrency = options_.thread_count}),
-      grantor_queue_(executor, options_.limits),
+      grantor_queue_(executor, options_.limits, AdmissionQueue::DrainPolicy::kMinimumShare),
       request_count_(endpoint.get_self().value) {
   endpoint.handle_calls<RequestPermit>([this](CallContext& context, RequestPermit request) {
     return serve_request(context.sender, request);
@@ -55,12 +55,14 @@ ArchiveThrottle::ArchiveThrottle(Executor& executor, Endpoint& endpoint,
 Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback function,
                                      std::stop_token promotion) {
   update_background_limit();
-  const bool has_background_slot = operation.priority == ArchivePriority::kBackground &&
-                                   co_await background_queue_.acquire_slot({}, promotion);
-  if (!co_await thread_queue_.acquire_slot(operation, promotion)) {
+  std::optional<AdmissionQueue::Slot> background_slot;
+  if (operation.priority == ArchivePriority::kBackground)
+    background_slot = co_await background_queue_.acquire_slot(operation, promotion);
+  auto thread_slot = co_await thread_queue_.acquire_slot(operation, promotion);
+  if (!thread_slot) {
     operation.priority = ArchivePriority::kDemand;
     promotion = {};
-    co_await thread_queue_.acquire_slot(operation);
+    thread_slot = co_await thread_queue_.acquire_slot(operation);
   }
   // An import's first names precede the job's first reads, which would find the archive saturated.
   const bool is_first_demand = demand_active_until_ == TimePoint::min();
@@ -76,8 +78,8 @@ Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback functi
   ++finished_count_;
   if (running->second) release_permit(*running->second);
   running_permits_.erase(running);
-  thread_queue_.release_slot();
-  if (has_background_slot) background_queue_.release_slot();
+  thread_queue_.release_slot(*thread_slot);
+  if (background_slot) background_queue_.release_slot(*background_slot);
 }
 
 Task<> ArchiveThrottle::run_probe(Callback function) {
@@ -122,6 +124,7 @@ Task<ArchiveThrottle::PermitId> ArchiveThrottle::acquire_permit(ArchiveOperation
   executor_.spawn(request_until_granted({id, operation}));
   // The first of the two requests that is granted counts.
   const std::stop_callback request_on_promotion(promotion, [&] {
+    // Only one of them may use the drain's share.
     executor_.spawn(request_until_granted({id, {ArchivePriority::kDemand, operation.byte_count}}));
   });
   while (!permit.is_granted) co_await permit.changed.wait();
@@ -145,12 +148,12 @@ Task<Status> ArchiveThrottle::serve_request(NodeId sender, RequestPermit request
   const uint32_t grantor_count = count_grantors();
   grantor_queue_.set_limits({divide_rounding_up(options_.limits.bytes_per_second, grantor_count),
                              options_.limits.concurrency / grantor_count});
-  co_await grantor_queue_.acquire_slot(request.operation);
+  const auto slot = co_await grantor_queue_.acquire_slot(request.operation);
   // Each call to an evicted node would hold the slot until the endpoint gives up on the node.
   const bool is_used =
       membership_.get_view().is_member(sender) &&
       (co_await endpoint_.call(sender, GrantPermit{request.permit})).get_code() != EALREADY;
-  grantor_queue_.release_slot(is_used ? 0 : request.operation.byte_count);
+  grantor_queue_.release_slot(*slot, is_used ? 0 : request.operation.byte_count);
   co_return {};
 }
 

@@ -26,8 +26,9 @@ struct ArchiveThrottleOptions {
 ///
 /// Background operations never occupy all threads, and only a quarter of them while the node's
 /// applications use the store. After a demanded read, and at the start of an import, they run one
-/// at a time, because the archive itself knows no priorities. Construct and use the throttle on the
-/// executor.
+/// at a time, because the archive itself knows no priorities. Whatever else waits, a node runs
+/// one operation of the drain, and the drain gets a quarter of the limits. Construct and use the
+/// throttle on the executor.
 class ArchiveThrottle {
  public:
   ArchiveThrottle(Executor& executor, Endpoint& endpoint, const Membership& membership,
@@ -51,10 +52,11 @@ class ArchiveThrottle {
   template <typename Function>
   auto run_drain_function(uint64_t byte_count, Function function) {
     if (executor_.get_time() < drain_promoted_until_) {
-      return run_function({ArchivePriority::kForeground, byte_count}, std::move(function));
+      return run_function({ArchivePriority::kForeground, byte_count, /*is_drain=*/true},
+                          std::move(function));
     }
-    return run_function({ArchivePriority::kBackground, byte_count}, std::move(function),
-                        drain_promotion_.get_token());
+    return run_function({ArchivePriority::kBackground, byte_count, /*is_drain=*/true},
+                        std::move(function), drain_promotion_.get_token());
   }
 
   /// Gives such operations the priority of a staging command for the next `duration`, and promotes
@@ -104,7 +106,7 @@ class ArchiveThrottle {
   AdmissionQueue background_queue_;
   AdmissionQueue thread_queue_;
   AdmissionQueue grantor_queue_;
-  std::map<PermitId, Permit> permits_;                           ///< At most one for each thread.
+  std::map<PermitId, Permit> permits_;                           ///< One for each slot of a thread.
   std::map<uint64_t, std::optional<PermitId>> running_permits_;  ///< By the operation's serial.
   uint64_t request_count_ = 0;
   uint64_t started_count_ = 0;

@@ -32,6 +32,7 @@ class ThrottledCluster final : public BlockingRunner {
   struct Measurement {
     double operation_count = 0;
     uint32_t max_concurrency = 0;
+    double drain_operation_count = 0;  ///< They are included in `operation_count`.
   };
 
   Task<> run_callback(Callback function) override {
@@ -51,6 +52,14 @@ class ThrottledCluster final : public BlockingRunner {
     Executor& executor = nodes_.get_node(node).get_executor();
     for (uint32_t index = 0; index < 2 * kThreadCount; ++index) {
       executor.post([=, this, &executor] { executor.spawn(repeat_operation(node, priority)); });
+    }
+  }
+
+  /// As `start_load`, with `task_count` operations of the drain at a time.
+  void start_drain(NodeId node, uint32_t task_count, uint64_t byte_count) {
+    Executor& executor = nodes_.get_node(node).get_executor();
+    for (uint32_t index = 0; index < task_count; ++index) {
+      executor.post([=, this, &executor] { executor.spawn(repeat_drain(node, byte_count)); });
     }
   }
 
@@ -80,6 +89,14 @@ class ThrottledCluster final : public BlockingRunner {
   Task<> repeat_operation(NodeId node, ArchivePriority priority) {
     auto& throttle = nodes_.get_node(node).get_services<ArchiveThrottle>();
     while (true) co_await throttle.run_callback({priority, kOperationBytes}, [] {});
+  }
+
+  Task<> repeat_drain(NodeId node, uint64_t byte_count) {
+    auto& throttle = nodes_.get_node(node).get_services<ArchiveThrottle>();
+    while (true) {
+      co_await throttle.run_drain_function(byte_count,
+                                           [this] { return ++measurement_.drain_operation_count; });
+    }
   }
 
   Measurement measurement_;
@@ -134,6 +151,33 @@ TEST(ArchiveThrottleTest, DemandPassesBackgroundOperationsOfAllNodes) {
   for (Duration delay = 100ms; delay < 1500ms; delay += 200ms) {
     cluster.get_simulation().run_for(10s);
     EXPECT_LT(cluster.time_operation(ArchivePriority::kBackground, delay), delay + 40ms);
+  }
+}
+
+TEST(ArchiveThrottleTest, DrainGetsAQuarterOfALimitThatOthersSaturate) {
+  for (const ArchiveLimits limits : {ArchiveLimits{100 * kOperationBytes}, ArchiveLimits{0, 1}}) {
+    for (const auto priority : {ArchivePriority::kDemand, ArchivePriority::kForeground}) {
+      ThrottledCluster cluster(4, limits);
+      for (const NodeId node : cluster.get_nodes().get_live_nodes()) {
+        cluster.start_load(node, priority);
+        cluster.start_load(node, ArchivePriority::kBackground);
+        cluster.start_drain(node, kThreadCount, kOperationBytes);
+      }
+      const auto measurement = cluster.measure_load();
+      EXPECT_NEAR(measurement.operation_count, 98, 4);
+      EXPECT_NEAR(measurement.drain_operation_count, 22, 4);
+      if (limits.concurrency != 0) EXPECT_EQ(measurement.max_concurrency, limits.concurrency);
+    }
+  }
+}
+
+TEST(ArchiveThrottleTest, DrainWithoutBytesDoesNotWaitForThreadsOrBandwidth) {
+  for (const ArchiveLimits limits : {ArchiveLimits{kOperationBytes}, ArchiveLimits{}}) {
+    ThrottledCluster cluster(4, limits);
+    cluster.start_load({1}, ArchivePriority::kDemand);
+    cluster.start_load({1}, ArchivePriority::kBackground);
+    cluster.start_drain({1}, /*task_count=*/1, /*byte_count=*/0);
+    EXPECT_GT(cluster.measure_load().drain_operation_count, 90);
   }
 }
 
