@@ -203,7 +203,8 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(
   if (is_declared && cut->entries != committed_) {
     CutReplica replica{cut->serial, cut->directory_mode, cut->entries,
                        list_first_passes(results_, cut->results->passes)};
-    co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica));
+    co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica),
+                           [&] { lock.record_progress(); });
   }
   co_return scan;
 }

@@ -37,8 +37,9 @@ Task<Result<Attributes>> get_exact_attributes(FileSystem& file_system, FileId fi
 
 class Scanner {
  public:
-  Scanner(const StagingEnvironment& environment, const Transfer& checkpoint)
-      : environment_(environment), checkpoint_(checkpoint) {}
+  Scanner(const StagingEnvironment& environment, const Transfer& checkpoint,
+          ProgressHandler on_progress)
+      : environment_(environment), checkpoint_(checkpoint), on_progress_(std::move(on_progress)) {}
 
   Task<Result<CheckpointScan>> scan_tree() {
     const Result<Attributes> root = co_await look_up_root();
@@ -87,6 +88,7 @@ class Scanner {
     while (true) {
       auto page = co_await file_system_.read_directory(cursor);
       CO_RETURN_IF_ERROR(classify_error(page, path));
+      on_progress_();
       if (page->empty()) co_return {};
       for (DirectoryEntry& listed : *page)
         CO_RETURN_IF_ERROR(
@@ -115,7 +117,8 @@ class Scanner {
     for (const FoundEntry& entry : entries) {
       if (entry.listed.type != FileType::kDirectory) files.push_back(entry.listed.id);
     }
-    const AttributeMap settled = co_await get_settled_attributes(environment_, std::move(files));
+    const AttributeMap settled =
+        co_await get_settled_attributes(environment_, std::move(files), on_progress_);
     co_return co_await run_concurrently(entries.size(), kCallConcurrency, [&](size_t index) {
       return add_entry(entries[index], settled);
     });
@@ -145,6 +148,7 @@ class Scanner {
     if (!attributes->is_linked) attributes = co_await examine_entry(directory, listed);
     if (attributes.get_code() == ENOENT) co_return {};
     CO_RETURN_IF_ERROR(classify_error(attributes, path));
+    on_progress_();
     if (attributes->is_damaged) {
       co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
     }
@@ -167,6 +171,7 @@ class Scanner {
   const StagingEnvironment& environment_;
   FileSystem& file_system_ = environment_.file_system;
   const Transfer& checkpoint_;
+  const ProgressHandler on_progress_;
   CheckpointScan scan_;
   std::vector<std::pair<std::string, FileId>> next_level_;
   std::vector<FoundEntry> listed_entries_;  ///< Of the current level.
@@ -175,7 +180,7 @@ class Scanner {
 }  // namespace
 
 Task<AttributeMap> get_settled_attributes(const StagingEnvironment& environment,
-                                          std::vector<FileId> files) {
+                                          std::vector<FileId> files, ProgressHandler on_progress) {
   AttributeMap settled;
   if (environment.membership.is_sole_survivor()) co_return settled;
   const View& view = environment.membership.get_view();
@@ -189,6 +194,7 @@ Task<AttributeMap> get_settled_attributes(const StagingEnvironment& environment,
         assignment.primary.node, request,
         {.deadline = environment.executor.get_time() + kBatchTimeout});
     if (!reply) co_return {};
+    on_progress();
     for (const Attributes& attributes : *reply) settled[attributes.id] = attributes;
     co_return {};
   };
@@ -197,8 +203,9 @@ Task<AttributeMap> get_settled_attributes(const StagingEnvironment& environment,
 }
 
 Task<Result<CheckpointScan>> scan_checkpoint(const StagingEnvironment& environment,
-                                             const Transfer& checkpoint) {
-  Scanner scanner(environment, checkpoint);
+                                             const Transfer& checkpoint,
+                                             ProgressHandler on_progress) {
+  Scanner scanner(environment, checkpoint, std::move(on_progress));
   co_return co_await scanner.scan_tree();
 }
 

@@ -23,17 +23,21 @@ struct CheckpointScan {
   uint64_t estimate_memory_bytes() const { return entries.size() * 2 * kKiB; }
 };
 
+using ProgressHandler = std::function<void()>;
+
 /// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined
 /// fails the scan, so that it is never taken for a deleted one. The scan does not know of handles
 /// that have not written yet; see `ConfirmLock`.
-Task<Result<CheckpointScan>> scan_checkpoint(const StagingEnvironment& environment,
-                                             const Transfer& checkpoint);
+Task<Result<CheckpointScan>> scan_checkpoint(
+    const StagingEnvironment& environment, const Transfer& checkpoint,
+    ProgressHandler on_progress = [] {});
 
 using AttributeMap = absl::flat_hash_map<FileId, Attributes>;
 
 /// Returns the attributes of those of `files` that their primaries report for `GetSettledInodes`.
-Task<AttributeMap> get_settled_attributes(const StagingEnvironment& environment,
-                                          std::vector<FileId> files);
+Task<AttributeMap> get_settled_attributes(
+    const StagingEnvironment& environment, std::vector<FileId> files,
+    ProgressHandler on_progress = [] {});
 
 /// Fails with kFileNotClosed unless the file still has the contents `expected`. It need not have
 /// its name any more.

@@ -24,6 +24,8 @@ constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
 constexpr size_t kMaxAddedInodeCount = 100'000;
 constexpr size_t kMaxUnclosedFileCount = 16'384;
+/// A call waits for the running round, its own, and two repetitions, however long each takes.
+constexpr uint64_t kMaxRenewedRoundCount = 4;
 
 /// Returns a filter that excludes at least the last component of each path that `marker` excludes.
 PathFilter make_name_filter(const PathFilter& marker) {
@@ -92,13 +94,26 @@ std::vector<CutTrigger> CheckpointWatch::list_triggers() {
   for (const auto& [key, marker] : started_markers_) {
     if (marker.is_flushed) triggers.push_back({key.first, kFlushedMarker, marker.serial != serial});
   }
+  listed_calls_.clear();
   for (PendingTrigger& pending : triggers_) {
-    if (pending.outcome) continue;
+    if (pending.outcome || pending.is_abandoned()) continue;
+    if (pending.call) listed_calls_.push_back(pending.call);
     pending.trigger.is_repeated |= pending.serial != 0 && pending.serial != serial;
     pending.serial = serial;
     triggers.push_back(pending.trigger);
   }
   return triggers;
+}
+
+/// A call that has begun before the round, and lasts beyond its scan, includes the cut's instant.
+Task<Status> CheckpointWatch::confirm_callers() {
+  if (is_bug_planted("declaration_outlives_caller")) co_return {};
+  const std::vector<std::shared_ptr<PolledCall>> calls = listed_calls_;
+  co_return co_await run_concurrently(calls.size(), calls.size(),
+                                      [&](size_t index) -> Task<Status> {
+                                        if (co_await calls[index]->confirm_caller()) co_return {};
+                                        co_return Error{kConflict};
+                                      });
 }
 
 Task<Result<std::vector<FileId>>> CheckpointWatch::confirm_lock(ConfirmLock request,
@@ -109,8 +124,11 @@ Task<Result<std::vector<FileId>>> CheckpointWatch::confirm_lock(ConfirmLock requ
   };
   absl::flat_hash_set<FileId> marker_files(request.marker_files.begin(),
                                            request.marker_files.end());
+  TaskGroup confirmation(environment_.executor);
+  confirmation.spawn(confirm_callers());
   std::vector<FileId> files =
       co_await handles.find_unclosed_files(needs_check, std::move(marker_files));
+  CO_RETURN_IF_ERROR(co_await confirmation.join());
   if (request.round.serial != round_.serial || !check_lock()) co_return Error{kConflict};
   if (files.size() > kMaxUnclosedFileCount) files = {FileId()};
   co_return files;
@@ -127,6 +145,24 @@ Task<Status> CheckpointWatch::watch_inodes(WatchInodes request) {
     return environment_.endpoint.call(nodes[index], request, options);
   }));
   co_return co_await drain_mutations(request.round.serial);
+}
+
+void CheckpointWatch::renew_lock(uint64_t serial) {
+  if (serial != round_.serial || !check_lock() || is_bug_planted("lock_ignores_progress")) return;
+  renewal_time_ = environment_.executor.get_time();
+  lock_expiry_ = renewal_time_ + environment_.io_timeout;
+  if (std::exchange(renewed_serial_, serial) != serial) ++renewed_round_count_;
+}
+
+auto CheckpointWatch::start_round_timeout() const -> RoundTimeout {
+  return {environment_.executor.get_time() + environment_.io_timeout,
+          renewed_round_count_ + kMaxRenewedRoundCount};
+}
+
+bool CheckpointWatch::has_expired(RoundTimeout& timeout) const {
+  if (renewed_round_count_ <= timeout.max_renewed_round_count)
+    timeout.deadline = std::max(timeout.deadline, renewal_time_ + environment_.io_timeout);
+  return environment_.executor.get_time() >= timeout.deadline;
 }
 
 Task<Status> CheckpointWatch::drain_mutations(uint64_t serial) {
@@ -261,11 +297,11 @@ Task<> CheckpointWatch::start_marker(MutationTarget target, bool is_directory) {
                                  : is_directory || marker_names_.is_excluded(target.name, false);
   if (!may_be_marker || is_bug_planted("marker_precedes_lock")) co_return;
   const Executor& executor = environment_.executor;
-  const TimePoint deadline = executor.get_time() + environment_.io_timeout;
+  RoundTimeout timeout = start_round_timeout();
   const TargetKey key = make_key(target);
   started_markers_[key].is_flushed = false;
-  while (covers_target(target) && started_markers_[key].serial == 0 &&
-         executor.get_time() < deadline && !environment_.membership.is_sole_survivor()) {
+  while (covers_target(target) && started_markers_[key].serial == 0 && !has_expired(timeout) &&
+         !environment_.membership.is_sole_survivor()) {
     if (!check_lock()) request_round();
     co_await lock_changed_.wait(executor.get_time() + kPollInterval);
   }
@@ -454,10 +490,11 @@ Task<> CheckpointWatch::complete_marker(CutTrigger trigger) {
     spdlog::warn("a generation is skipped: {}", status.get_error().to_string());
 }
 
-Task<Status> CheckpointWatch::declare_instant() {
+Task<Status> CheckpointWatch::declare_instant(std::shared_ptr<PolledCall> call) {
   using enum UnlockDirectory::Outcome;
   PendingTrigger pending;
   pending.trigger.kind = CutTrigger::Kind::kDeclaration;
+  pending.call = std::move(call);
   if (has_drain_ended_) pending.outcome = kLast;
   CO_RETURN_IF_ERROR(co_await wait_for_round(pending));
   if (pending.outcome == kComplete) co_return {};
@@ -469,11 +506,15 @@ Task<Status> CheckpointWatch::declare_instant() {
 
 Task<Status> CheckpointWatch::wait_for_round(PendingTrigger& pending) {
   const Executor& executor = environment_.executor;
-  const TimePoint deadline = executor.get_time() + environment_.io_timeout;
+  RoundTimeout timeout = start_round_timeout();
   triggers_.push_back(pending);
   while (!pending.outcome) {
+    if (pending.is_abandoned())
+      co_return Error{EAGAIN, "the daemon has missed the command's polls"};
+    const bool is_overdue = has_expired(timeout);
+    // A round that knows of the trigger can succeed only while this node has its lock.
     if (pending.serial != round_.serial || !check_lock()) {
-      if (executor.get_time() >= deadline) {
+      if (is_overdue) {
         co_return make_error(EIO,
                              "no daemon has scanned the checkpoint {:?} within the I/O timeout",
                              round_.store_path);
@@ -500,6 +541,9 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
   endpoint.handle_calls<WatchInodes>([this](CallContext&, WatchInodes request) {
     CheckpointWatch& watch = get_watch(request.round.store_path);
     return watch.watch_inodes(std::move(request));
+  });
+  endpoint.handle_messages<RenewLock>([this](NodeId, const RenewLock& message) {
+    get_watch(message.round.store_path).renew_lock(message.round.serial);
   });
   endpoint.handle_calls<ConfirmLock>([this](CallContext&, ConfirmLock request) {
     CheckpointWatch& watch = get_watch(request.round.store_path);

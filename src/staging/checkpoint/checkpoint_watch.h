@@ -6,6 +6,7 @@
 
 #include "staging/checkpoint/cut_messages.h"
 #include "staging/checkpoint/open_handles.h"
+#include "staging/checkpoint/polled_call.h"
 #include "staging/checkpoint/result_tracker.h"
 #include "staging/job/attempt.h"
 
@@ -52,6 +53,7 @@ class CheckpointWatch {
   Task<Result<std::vector<CutTrigger>>> lock_directory(NodeId leader, LockDirectory request);
   Task<Result<std::vector<CutTrigger>>> complete_markers(uint64_t serial);
   Task<Status> watch_inodes(WatchInodes request);
+  void renew_lock(uint64_t serial);
   Task<Result<std::vector<FileId>>> confirm_lock(ConfirmLock request, OpenHandles& handles);
   void unlock_directory(const UnlockDirectory& request);
   void add_replica_part(ReplicateCut request);
@@ -92,8 +94,9 @@ class CheckpointWatch {
   /// skipped.
   Task<> complete_marker(CutTrigger trigger);
 
-  /// Returns once a cut has been taken after the call began.
-  Task<Status> declare_instant();
+  /// Returns once a cut has been taken after the call began. `call` is null for a system call,
+  /// which cannot return before this function. Fails with EAGAIN if `call` is abandoned.
+  Task<Status> declare_instant(std::shared_ptr<PolledCall> call);
 
   /// Waits until no uncommitted cut needs the results that the removal of `entry` takes away.
   Task<Status> wait_for_saved_results(MutationTarget entry);
@@ -111,6 +114,14 @@ class CheckpointWatch {
     CutTrigger trigger;
     uint64_t serial = 0;                              ///< Of the round that has been told of it.
     std::optional<UnlockDirectory::Outcome> outcome;  ///< Of the round that has served it.
+    std::shared_ptr<PolledCall> call;
+
+    bool is_abandoned() const { return call && call->is_abandoned(); }
+  };
+  /// The timeout of a call that waits for a round.
+  struct RoundTimeout {
+    TimePoint deadline;
+    uint64_t max_renewed_round_count = 0;  ///< The progress of later rounds does not extend it.
   };
   struct StartedMarker {
     uint64_t serial = 0;      ///< Of the first round that has exempted it, or 0.
@@ -136,6 +147,9 @@ class CheckpointWatch {
   bool is_overwrite_protected(FileId file) const;
   Task<> poll_preserved_files();
   void request_round();
+  RoundTimeout start_round_timeout() const;
+  bool has_expired(RoundTimeout& timeout) const;
+  Task<Status> confirm_callers();
   Task<Status> wait_for_round(PendingTrigger& pending);
   Task<uint64_t> query_creation_serial(std::vector<uint64_t> entry_keys);
   Status check_leader_timeout(TimePoint deadline) const;
@@ -147,10 +161,14 @@ class CheckpointWatch {
   NodeId leader_;
   LeaseId leader_lease_;
   std::optional<TimePoint> lock_expiry_;
+  TimePoint renewal_time_ = TimePoint::min();  ///< Of the latest `RenewLock`.
+  uint64_t renewed_serial_ = 0;
+  uint64_t renewed_round_count_ = 0;
   PathFilter marker_names_;  ///< Excludes the last components of the markers' paths.
   absl::flat_hash_map<FileId, Inode> inodes_;
   size_t added_inode_count_ = 0;
   IntrusiveList<PendingTrigger> triggers_;
+  std::vector<std::shared_ptr<PolledCall>> listed_calls_;  ///< Those that this round knows of.
   std::map<TargetKey, StartedMarker> started_markers_;
   uint64_t exempting_serial_ = 0;  ///< Of the round whose `complete_markers` is waiting, or 0.
   /// The markers that were read before their completion, and whether a change has followed.

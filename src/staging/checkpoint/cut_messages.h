@@ -80,7 +80,16 @@ struct WatchInodes {
   std::vector<NodeId> relayed_nodes;  ///< The receiver calls them, and fails if one does.
 };
 
-/// Ends the scan. Fails like `WatchInodes`. The reply has the files with `needs_close_check` that
+/// Tells a node that the round makes progress, which restarts the timeout of its lock.
+struct RenewLock {
+  static constexpr std::string_view kName = "staging.RenewLock";
+  static constexpr Channel kChannel = Channel::kMetadata;
+
+  RoundId round;
+};
+
+/// Ends the scan. Fails like `WatchInodes`, and if the caller of a listed declaration may have
+/// returned before the end of the scan. The reply has the files with `needs_close_check` that
 /// `OpenHandles` finds unclosed. If there are too
 /// many, it has only `FileId()`, which stands for all files with a writer.
 struct ConfirmLock {

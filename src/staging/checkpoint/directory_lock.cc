@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kCallTimeout = 3s;
 constexpr size_t kMaxScanCount = 8;
 constexpr size_t kMaxUnlockCallCount = 4;
+constexpr int kRenewalsPerTimeout = 8;
 constexpr size_t kInodesPerCall = 2048;
 constexpr size_t kEntriesPerCall = 256;
 constexpr size_t kPartConcurrency = 4;
@@ -74,11 +75,19 @@ Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
   co_return completed;
 }
 
+void DirectoryLock::record_progress() {
+  const TimePoint now = environment_.executor.get_time();
+  if (now - renewal_time_ < environment_.io_timeout / kRenewalsPerTimeout) return;
+  renewal_time_ = now;
+  for (const NodeId node : nodes_) environment_.endpoint.send(node, RenewLock{round_});
+}
+
 Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {
   const size_t group_size =
       nodes_.size() <= kMaxDirectNodeCount ? 1 : static_cast<size_t>(std::sqrt(nodes_.size()));
   const size_t group_count = divide_rounding_up(nodes_.size(), group_size);
   const auto send_part = [&](size_t index) -> Task<Status> {
+    record_progress();
     const auto part = get_part(inodes, index / group_count, kInodesPerCall);
     const auto group = get_part(std::span(nodes_), index % group_count, group_size);
     const WatchInodes request{round_, {part.begin(), part.end()}, {group.begin() + 1, group.end()}};
@@ -93,7 +102,8 @@ Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {
 Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inodes) {
   std::vector<WatchedInode> watched_inodes;
   for (size_t scan_count = 0; scan_count < kMaxScanCount; ++scan_count) {
-    Result<CheckpointScan> scan = co_await scan_checkpoint(environment_, checkpoint_);
+    Result<CheckpointScan> scan =
+        co_await scan_checkpoint(environment_, checkpoint_, [this] { record_progress(); });
     if (scan.get_code() == kConflict) continue;
     CO_RETURN_IF_ERROR(scan);
     std::vector<WatchedInode> inodes = list_inodes(*scan);
@@ -115,7 +125,8 @@ Task<Result<std::vector<FileId>>> DirectoryLock::confirm_lock(
 
 Task<> DirectoryLock::release_lock(UnlockDirectory::Outcome outcome) {
   const UnlockDirectory request{round_, outcome};
-  // A lock also ends with the next round, with either node's lease, and after the I/O timeout.
+  // A lock also ends with the next round, with either node's lease, and after the I/O timeout
+  // without progress.
   std::ignore = co_await call_all_nodes([&](NodeId node) -> Task<Status> {
     for (size_t call_count = 0;
          call_count < kMaxUnlockCallCount && environment_.membership.get_view().is_member(node);
@@ -127,8 +138,8 @@ Task<> DirectoryLock::release_lock(UnlockDirectory::Outcome outcome) {
   });
 }
 
-Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path,
-                     CutReplica cut) {
+Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path, CutReplica cut,
+                     ProgressHandler on_progress) {
   const std::vector<NodeId> holders = get_plan_holders(environment);
   std::vector<ReplicateCut> parts;
   for (const auto& [path, entry] : cut.entries) {
@@ -142,6 +153,7 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
       co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
         std::ignore =
             co_await run_concurrently(parts.size(), 2 * kPartConcurrency, [&](size_t part_index) {
+              on_progress();
               return environment.endpoint.call(holders[index], parts[part_index],
                                                make_call_options(environment));
             });

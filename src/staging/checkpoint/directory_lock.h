@@ -32,6 +32,9 @@ class DirectoryLock {
 
   /// Returns the files that the nodes list for `ConfirmLock`.
   Task<Result<std::vector<FileId>>> confirm_lock(const std::vector<CutTrigger>& triggers);
+
+  /// Keeps the lock from expiring. Call it after each step of the round.
+  void record_progress();
   Task<> release_lock(UnlockDirectory::Outcome outcome);
 
  private:
@@ -47,10 +50,12 @@ class DirectoryLock {
   const std::vector<NodeId> nodes_ = get_participants(environment_);
   const uint64_t join_count_ = get_join_count(environment_.membership.get_view());
   Duration marker_wait_duration_{};
+  TimePoint renewal_time_ = environment_.executor.get_time();
 };
 
 /// Sends `cut` to the holders of the plan. A holder that misses it cannot commit it as a successor.
-Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path, CutReplica cut);
+Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path, CutReplica cut,
+                     ProgressHandler on_progress);
 
 /// Returns once each holder of the plan has `request`, or has been evicted. Fails if `attempt`
 /// ends.

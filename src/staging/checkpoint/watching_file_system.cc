@@ -1,18 +1,19 @@
 #include "staging/checkpoint/watching_file_system.h"
 
-#include "base/task_group.h"
 #include "fs/api/forwarding_file_system.h"
 
 namespace mayfly::staging {
 namespace {
 
 using Kind = CutTrigger::Kind;
-using PlanQuery = std::function<Task<Result<StageOutPlan>>()>;
 
 class WatchingFileSystem final : public ForwardingFileSystem {
  public:
-  WatchingFileSystem(FileSystem& target, CheckpointWatches& watches, PlanQuery query_plan)
-      : ForwardingFileSystem(target), watches_(watches), query_plan_(std::move(query_plan)) {}
+  WatchingFileSystem(FileSystem& target, CheckpointWatches& watches,
+                     std::function<Task<Status>()> declare_checkpoints)
+      : ForwardingFileSystem(target),
+        watches_(watches),
+        declare_checkpoints_(std::move(declare_checkpoints)) {}
 
   Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
     return run_lookup(&FileSystem::look_up, directory, std::move(name));
@@ -240,16 +241,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     return run_sync(&FileSystem::close_file, handle, SyncKind::kRelease);
   }
 
-  Task<Status> declare_checkpoint() override {
-    // A node that has just joined lacks some watches.
-    CO_ASSIGN_OR_RETURN(StageOutPlan plan, co_await query_plan_());
-    std::erase_if(plan.transfers, std::not_fn(&Transfer::is_checkpoint));
-    if (plan.transfers.empty()) co_return Error{ENOENT, "the store has no job with a --checkpoint"};
-    co_return co_await run_concurrently(
-        plan.transfers.size(), plan.transfers.size(), [&](size_t index) {
-          return watches_.get_watch(plan.transfers[index].store_path).declare_instant();
-        });
-  }
+  Task<Status> declare_checkpoint() override { return declare_checkpoints_(); }
 
  private:
   static constexpr uint64_t kNoOffset = UINT64_MAX;
@@ -475,16 +467,16 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   CheckpointWatches& watches_;
   OpenHandles& open_handles_ = watches_.get_open_handles();
-  const PlanQuery query_plan_;
+  const std::function<Task<Status>()> declare_checkpoints_;
   absl::flat_hash_map<FileHandle, TrackedHandle> handles_;
 };
 
 }  // namespace
 
-std::unique_ptr<FileSystem> create_watching_file_system(FileSystem& file_system,
-                                                        CheckpointWatches& watches,
-                                                        PlanQuery query_plan) {
-  return std::make_unique<WatchingFileSystem>(file_system, watches, std::move(query_plan));
+std::unique_ptr<FileSystem> create_watching_file_system(
+    FileSystem& file_system, CheckpointWatches& watches,
+    std::function<Task<Status>()> declare_checkpoints) {
+  return std::make_unique<WatchingFileSystem>(file_system, watches, std::move(declare_checkpoints));
 }
 
 }  // namespace mayfly::staging

@@ -8,6 +8,6 @@ namespace mayfly::staging {
 /// The arguments must outlive its calls.
 std::unique_ptr<FileSystem> create_watching_file_system(
     FileSystem& file_system, CheckpointWatches& watches,
-    std::function<Task<Result<StageOutPlan>>()> query_plan);
+    std::function<Task<Status>()> declare_checkpoints);
 
 }  // namespace mayfly::staging

@@ -1,5 +1,6 @@
 #include "staging/transfer/service.h"
 
+#include "base/task_group.h"
 #include "staging/archive/archive_source.h"
 #include "staging/checkpoint/watching_file_system.h"
 #include "staging/job/plan_guard.h"
@@ -11,19 +12,40 @@ namespace mayfly {
 namespace staging {
 namespace {
 
+using Declarer = std::function<Task<Status>(std::shared_ptr<PolledCall>)>;
+
+/// A holder of the plan may have died, and not be evicted yet.
+Task<Result<StageOutPlan>> wait_for_plan(const StagingEnvironment& environment,
+                                         const NodeQueries& queries) {
+  constexpr Duration kRetryDelay = 100ms;
+  const TimePoint deadline = environment.executor.get_time() + environment.io_timeout;
+  while (true) {
+    Result<StageOutPlan> plan = co_await queries.query_plan();
+    if (plan) co_return plan;
+    if (environment.executor.get_time() >= deadline)
+      co_return make_error(EIO, "cannot read the job's plan: {}", plan.get_error().to_string());
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<> run_declaration(Declarer declare, std::shared_ptr<PolledCall> call) {
+  call->set_result(co_await declare(call));
+}
+
 class Session final : public StagingSession {
  public:
   Session(const StagingEnvironment& environment, Coordinator& coordinator,
           ImportServer& import_server, PlanGuard& plan_guard, const NodeQueries& queries,
-          FileSystem& application_file_system)
+          Declarer declare)
       : environment_(environment),
         coordinator_(coordinator),
         import_server_(import_server),
         plan_guard_(plan_guard),
         queries_(queries),
-        application_file_system_(application_file_system) {}
+        declare_(std::move(declare)) {}
   ~Session() override {
     if (job_) job_->request_cancellation();
+    if (declaration_) declaration_->mark_abandoned();
   }
 
   Task<std::string> handle_request(std::string request) override {
@@ -48,7 +70,7 @@ class Session final : public StagingSession {
       co_return encode(co_await queries_.query_plan()).bytes;
     }
     if (std::holds_alternative<DeclareCheckpoint>(*decoded)) {
-      co_return encode(co_await application_file_system_.declare_checkpoint()).bytes;
+      co_return encode(co_await poll_declaration()).bytes;
     }
     if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
     if (std::holds_alternative<CancelJob>(*decoded)) {
@@ -64,12 +86,26 @@ class Session final : public StagingSession {
     return {};
   }
 
+  Task<Result<bool>> poll_declaration() {
+    if (!declaration_) {
+      declaration_ = std::make_shared<PolledCall>(environment_.executor);
+      environment_.executor.spawn(run_declaration(declare_, declaration_));
+    }
+    const std::optional<Status> result = co_await declaration_->serve_poll();
+    if (!result && is_node_available(environment_.membership)) co_return false;
+    std::exchange(declaration_, nullptr)->mark_abandoned();
+    if (!result) co_return Error{EAGAIN, "the daemon has no lease"};
+    CO_RETURN_IF_ERROR(*result);
+    co_return true;
+  }
+
   const StagingEnvironment& environment_;
   Coordinator& coordinator_;
   ImportServer& import_server_;
   PlanGuard& plan_guard_;
   const NodeQueries& queries_;
-  FileSystem& application_file_system_;
+  const Declarer declare_;
+  std::shared_ptr<PolledCall> declaration_;
   std::shared_ptr<CoordinatedJob> job_;
   std::shared_ptr<void> owner_token_;
 };
@@ -78,17 +114,16 @@ class Session final : public StagingSession {
 }  // namespace staging
 
 struct StagingService::Components {
-  /// A holder of the plan may have died, and not be evicted yet.
-  Task<Result<StageOutPlan>> wait_for_plan() const {
-    constexpr Duration kRetryDelay = 100ms;
-    const TimePoint deadline = environment.executor.get_time() + environment.io_timeout;
-    while (true) {
-      Result<StageOutPlan> plan = co_await queries.query_plan();
-      if (plan) co_return plan;
-      if (environment.executor.get_time() >= deadline)
-        co_return make_error(EIO, "cannot read the job's plan: {}", plan.get_error().to_string());
-      co_await sleep_for(kRetryDelay);
-    }
+  Task<Status> declare_checkpoints(std::shared_ptr<staging::PolledCall> call) {
+    // A node that has just joined lacks some watches.
+    CO_ASSIGN_OR_RETURN(StageOutPlan plan, co_await staging::wait_for_plan(environment, queries));
+    std::erase_if(plan.transfers, std::not_fn(&Transfer::is_checkpoint));
+    if (plan.transfers.empty()) co_return Error{ENOENT, "the store has no job with a --checkpoint"};
+    staging::CheckpointWatches& watches = worker.get_context().watches;
+    co_return co_await run_concurrently(
+        plan.transfers.size(), plan.transfers.size(), [&](size_t index) {
+          return watches.get_watch(plan.transfers[index].store_path).declare_instant(call);
+        });
   }
 
   const StagingEnvironment environment;
@@ -101,8 +136,9 @@ struct StagingService::Components {
       staging::create_result_restorer(environment, worker.get_context().watches);
   std::unique_ptr<FileSystem> recreation_watcher =
       staging::create_recreation_watcher(*result_restorer, environment.endpoint);
-  std::unique_ptr<FileSystem> application_file_system = staging::create_watching_file_system(
-      *recreation_watcher, worker.get_context().watches, [this] { return wait_for_plan(); });
+  std::unique_ptr<FileSystem> application_file_system =
+      staging::create_watching_file_system(*recreation_watcher, worker.get_context().watches,
+                                           [this] { return declare_checkpoints(nullptr); });
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 
@@ -130,9 +166,10 @@ void StagingService::record_job_event(JobEvent event) {
 }
 
 std::unique_ptr<StagingSession> StagingService::open_session() {
-  return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
-                                            components_->import_server, components_->plan_guard,
-                                            components_->queries, get_application_file_system());
+  return std::make_unique<staging::Session>(
+      components_->environment, components_->coordinator, components_->import_server,
+      components_->plan_guard, components_->queries,
+      std::bind_front(&Components::declare_checkpoints, components_.get()));
 }
 
 }  // namespace mayfly

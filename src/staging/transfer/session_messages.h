@@ -61,9 +61,10 @@ struct QueryPlan {
   using Reply = StageOutPlan;
 };
 
-/// Calls `FileSystem::declare_checkpoint`, which may take the I/O timeout.
+/// Begins a declaration, or polls the session's running one. Replies whether it is complete. After
+/// EAGAIN the client may begin another.
 struct DeclareCheckpoint {
-  using Reply = Empty;
+  using Reply = bool;
 };
 
 /// The error of a `RenewPlan` after the daemons have begun to end the job themselves.
