@@ -14,9 +14,7 @@ namespace {
 
 [[noreturn]] void run_launcher_task(pid_t supervisor_pid, const MessagePipe& supervisor) {
   ::prctl(PR_SET_NAME, "mayfly-task");
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGCHLD}) ::sigaddset(&signals, number);
+  const sigset_t signals = make_signal_set({SIGTERM, SIGINT, SIGCHLD});
   ::sigprocmask(SIG_BLOCK, &signals, nullptr);
   int status = 0;
   while (::waitpid(supervisor_pid, &status, WNOHANG) == 0) {
@@ -40,7 +38,6 @@ std::vector<NodeId> list_first_holders(const StoreAccess& store) {
 
 Result<MessagePipe> detach_from_launcher() {
   ASSIGN_OR_RETURN(auto ends, MessagePipe::create_pair());
-  block_user_signals();
   const pid_t task_pid = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error(errno, "cannot fork the supervisor");

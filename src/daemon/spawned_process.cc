@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "daemon/system.h"
+
 namespace mayfly {
 namespace {
 
@@ -27,9 +29,8 @@ void execute_program(const CommandLine& command, const SpawnOptions& options) {
   }
   if (options.has_own_group) ::setpgid(0, 0);
   if (options.before_exec) options.before_exec(get_signal_target(::getpid(), options));
-  sigset_t no_signals;
-  ::sigemptyset(&no_signals);
-  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  const sigset_t mask = make_signal_set(options.blocked_signals);
+  ::sigprocmask(SIG_SETMASK, &mask, nullptr);
   ::execvp(arguments.front(), arguments.data());
   const Error error = make_system_error(errno, arguments.front());
   ::dprintf(STDERR_FILENO, "mayfly: cannot run %s\n", error.message.c_str());

@@ -16,6 +16,7 @@ using CommandLine = std::vector<std::string>;
 struct SpawnOptions {
   int output_descriptor = -1;  ///< Replaces standard output and standard error, unless negative.
   bool has_own_group = false;  ///< Signals then reach the process's descendants too.
+  std::vector<int> blocked_signals;  ///< The program's signal mask.
   /// Runs in the child, and gets the argument of kill(2) that addresses the child or its own group.
   std::function<void(pid_t signal_target)> before_exec;
 };
@@ -27,9 +28,8 @@ struct SpawnOptions {
 /// Not thread-safe.
 class SpawnedProcess {
  public:
-  /// Searches PATH for the program, which starts with no signal blocked. Does not wait for the
-  /// exec: after a failure of that, the child prints the cause and exits with 126 or 127, as in a
-  /// shell.
+  /// Searches PATH for the program. Does not wait for the exec: after a failure of that, the child
+  /// prints the cause and exits with 126 or 127, as in a shell.
   static Result<SpawnedProcess> start(const CommandLine& command, const SpawnOptions& options = {});
 
   pid_t get_pid() const { return pid_; }

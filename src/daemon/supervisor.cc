@@ -310,6 +310,8 @@ class Supervisor {
 }  // namespace
 
 Status run_supervisor(const DaemonOptions& options) {
+  block_warning_signals();
+  if (options.launch_monitor) block_stop_signals();  // Otherwise it may belong to a terminal.
   std::optional<MessagePipe> task;
   if (options.is_detached) {
     ASSIGN_OR_RETURN(task, detach_from_launcher());

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -16,6 +15,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/page_arena.h"
 #include "frontend/fuse/inspection/descriptor_table.h"
 
 namespace mayfly {
@@ -24,9 +24,7 @@ namespace {
 constexpr size_t kMaxMessageBytes = 64 * kKiB;
 
 sigset_t block_signals(const std::vector<int>& numbers) {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (const int number : numbers) ::sigaddset(&signals, number);
+  const sigset_t signals = make_signal_set(numbers);
   ::sigprocmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -124,11 +122,40 @@ Result<std::string> MessagePipe::receive_message() const {
   return message;
 }
 
-void block_user_signals() { block_signals({SIGUSR1, SIGUSR2}); }
+sigset_t make_signal_set(const std::vector<int>& numbers) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : numbers) ::sigaddset(&signals, number);
+  return signals;
+}
+
+std::vector<int> list_warning_signals() {
+  std::vector<int> numbers = {SIGUSR1, SIGUSR2, SIGQUIT, SIGABRT, SIGALRM,  SIGVTALRM,
+                              SIGPROF, SIGURG,  SIGIO,   SIGPWR,  SIGSTKFLT};
+  // The kernel bypasses the handler of a blocked fault, and with it the sanitizer's report.
+  if (!kIsSanitized) numbers.insert(numbers.end(), {SIGSEGV, SIGBUS, SIGFPE});
+  numbers.insert(numbers.end(), {SIGILL, SIGTRAP, SIGSYS});
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) numbers.push_back(number);
+  return numbers;
+}
+
+void block_warning_signals() {
+  block_signals(list_warning_signals());
+  block_signals({SIGPIPE, SIGXFSZ, SIGXCPU});
+}
+
+void block_stop_signals() { block_signals({SIGTSTP, SIGTTIN, SIGTTOU}); }
+
+std::bitset<NSIG> read_pending_signals(pid_t pid) {
+  constexpr std::string_view kPendingField = "\nShdPnd:";
+  const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
+  const size_t index = text ? text->find(kPendingField) : std::string::npos;
+  if (index == std::string::npos) return {};
+  return std::bitset<NSIG>(std::strtoull(&(*text)[index + kPendingField.size()], nullptr, 16)) << 1;
+}
 
 TerminationSignals::TerminationSignals() : BlockedSignals(get_termination_signals()) {
-  block_user_signals();
-  block_signals({SIGPIPE, SIGXFSZ, SIGXCPU});
+  block_warning_signals();
 }
 
 BlockedSignals::BlockedSignals(const std::vector<int>& numbers) {

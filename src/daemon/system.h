@@ -2,6 +2,8 @@
 
 // Blocking helpers for the processes that run no executor.
 
+#include <bitset>
+#include <csignal>
 #include <filesystem>
 #include <initializer_list>
 #include <string>
@@ -63,9 +65,22 @@ class MessagePipe {
   FileDescriptor socket_;
 };
 
-/// Blocks SIGUSR1 and SIGUSR2, with which a scheduler warns the processes of a job. Forked children
-/// inherit the mask, but programs that `execute_program` starts do not.
-void block_user_signals();
+sigset_t make_signal_set(const std::vector<int>& numbers);
+
+/// Returns the signals with which a scheduler may warn the processes of a job: all except SIGKILL
+/// and those of termination, job control, children, terminals, closed pipes and resource limits.
+std::vector<int> list_warning_signals();
+
+/// Blocks those signals, and the ones of closed pipes and resource limits, so that calls fail with
+/// an error instead. A fault or `abort` still ends the process. Forked children inherit the mask,
+/// but programs that `execute_program` starts do not.
+void block_warning_signals();
+
+/// Blocks the signals of job control that a process can catch, such as SIGTSTP.
+void block_stop_signals();
+
+/// Returns the signals that are pending for the process `pid` as a whole, indexed by number.
+std::bitset<NSIG> read_pending_signals(pid_t pid);
 
 /// Blocks signals, and delivers them through a descriptor. They must be blocked in all threads, and
 /// stay blocked after its destruction, so that none interrupts a teardown.
@@ -84,9 +99,7 @@ class BlockedSignals {
   FileDescriptor descriptor_;
 };
 
-/// SIGTERM, SIGINT and SIGHUP. Create it before any thread. It also calls `block_user_signals`, and
-/// blocks the signals of closed pipes and resource limits, so that calls fail with an error
-/// instead.
+/// SIGTERM, SIGINT and SIGHUP. Create it before any thread. It also calls `block_warning_signals`.
 class TerminationSignals : public BlockedSignals {
  public:
   TerminationSignals();

@@ -264,6 +264,7 @@ Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_des
   return SpawnedProcess::start(add_agent_prefix(command, agent_prefix),
                                {.output_descriptor = output_descriptor,
                                 .has_own_group = command.front() == "srun",
+                                .blocked_signals = list_warning_signals(),
                                 .before_exec = set_environment});
 }
 

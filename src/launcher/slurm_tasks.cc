@@ -52,7 +52,8 @@ Status hold_step(const CommandLine& command) {
   const TerminationSignals signals;
   const BlockedSignals child_exits({SIGCHLD});
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  ASSIGN_OR_RETURN(const SpawnedProcess daemon, SpawnedProcess::start(command));
+  ASSIGN_OR_RETURN(const SpawnedProcess daemon,
+                   SpawnedProcess::start(command, {.blocked_signals = list_warning_signals()}));
   int daemon_status = 0;
   for (bool is_terminated = false;;) {
     int status = 0;
@@ -75,6 +76,8 @@ Status hold_step(const CommandLine& command) {
 }  // namespace
 
 Status run_slurm_task(const CommandLine& words) {
+  block_warning_signals();
+  block_stop_signals();
   if (words.size() == 4 && words[0] == kBlockMountTask) {
     return block_mount(words[1], words[2], words[3]);
   }

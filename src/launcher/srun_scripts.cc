@@ -108,6 +108,7 @@ int run_replaced_script(const std::string& program, CommandLine command) {
 }
 
 int run_script(const Script& script, const CommandLine& command) {
+  block_warning_signals();  // srun ignores the death of a script, which would skip the check.
   const pid_t srun = ::getppid();
   Status status;
   std::string program;

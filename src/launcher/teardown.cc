@@ -30,12 +30,8 @@ bool has_exited(pid_t pid) {
 /// system.
 bool is_unkillable(pid_t pid) {
   const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
-  if (!text || text->find("\nState:\tD") == std::string::npos) return false;
-  constexpr std::string_view kPendingField = "\nShdPnd:";
-  const size_t index = text->find(kPendingField);
-  if (index == std::string::npos) return false;
-  const uint64_t pending = std::strtoull(&(*text)[index + kPendingField.size()], nullptr, 16);
-  return (pending & (uint64_t{1} << (SIGKILL - 1))) != 0;
+  return text && text->find("\nState:\tD") != std::string::npos &&
+         read_pending_signals(pid).test(SIGKILL);
 }
 
 std::vector<pid_t> signal_slot_holders(const StateDirectory& state, int signal_number) {

@@ -25,7 +25,7 @@ class CommandSupervisor {
 
   Result<CommandOutcome> run_to_end(const CommandLine& words) {
     // COMMAND could not install its handler before a pending signal killed it.
-    while (const int number = user_signals_.take_signal()) {
+    while (const int number = warning_signals_.take_signal()) {
       report_error(make_error(EINTR, "ignoring signal {}, which preceded COMMAND", number), 0);
     }
     ASSIGN_OR_RETURN(command_, SpawnedProcess::start(words, {.has_own_group = has_own_group_,
@@ -62,12 +62,12 @@ class CommandSupervisor {
   }
 
   bool has_signal() {
-    return termination_signals_.is_pending() || user_signals_.is_pending() ||
+    return termination_signals_.is_pending() || warning_signals_.is_pending() ||
            group_probe_.has_received_signal() || job_probe_.has_received_signal();
   }
 
   void supervise_briefly() {
-    wait_for_input({termination_signals_.get_descriptor(), user_signals_.get_descriptor()},
+    wait_for_input({termination_signals_.get_descriptor(), warning_signals_.get_descriptor()},
                    get_steady_time() + kPollInterval);
     if (has_signal()) forward_signals();
     if (const int number = is_terminating() ? 0 : options_.get_ending_signal()) {
@@ -80,12 +80,12 @@ class CommandSupervisor {
   /// A second copy of a signal would interrupt a handler, and makes mpirun kill its tasks.
   void forward_signals() {
     std::this_thread::sleep_for(kSignalDeliveryTime);
-    const int group_signal = group_probe_.take_signal();
-    const int job_signal = job_probe_.take_signal();
-    const int delivered_signal = has_own_group_ ? job_signal : group_signal;
-    while (const int number = user_signals_.take_signal()) {
-      if (number == delivered_signal) continue;
-      if (number == group_signal) {
+    const std::bitset<NSIG> group_signals = group_probe_.take_signals();
+    const std::bitset<NSIG> job_signals = job_probe_.take_signals();
+    const std::bitset<NSIG>& delivered_signals = has_own_group_ ? job_signals : group_signals;
+    while (const int number = warning_signals_.take_signal()) {
+      if (delivered_signals.test(number)) continue;
+      if (group_signals.test(number)) {
         signal_all_processes(number);
       } else {
         command_->send_signal_to_leader(number);
@@ -93,13 +93,13 @@ class CommandSupervisor {
     }
     while (const int number = termination_signals_.take_signal()) {
       start_grace_period();
-      signal_all_processes(number == delivered_signal ? SIGCONT : number);
+      signal_all_processes(delivered_signals.test(number) ? SIGCONT : number);
     }
   }
 
   const TerminationSignals& termination_signals_;
   const CommandOptions& options_;
-  const BlockedSignals user_signals_{{SIGUSR1, SIGUSR2}};
+  const BlockedSignals warning_signals_{list_warning_signals()};
   /// A process outside the foreground group could not read the terminal.
   const bool has_own_group_ = !has_terminal();
   SignalProbe group_probe_{/*has_own_group=*/false};
@@ -123,21 +123,27 @@ void SignalProbe::start_process() {
     if (::getppid() != parent) ::_exit(EXIT_FAILURE);
     ::unsetenv("LD_PRELOAD");
   };
+  std::vector<int> signals = list_warning_signals();
+  signals.insert(signals.end(), {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGXFSZ, SIGXCPU});
   // Another program, so that a search for this one's name or arguments does not match the probe.
   const Result<SpawnedProcess> process = SpawnedProcess::start(
-      {"sleep", "infinity"}, {.has_own_group = has_own_group_, .before_exec = prepare_child});
+      {"sleep", "infinity"},
+      {.has_own_group = has_own_group_, .blocked_signals = signals, .before_exec = prepare_child});
   process_ = process ? std::optional(*process) : std::nullopt;
 }
 
-bool SignalProbe::has_received_signal() {
-  return process_ && process_->has_exited() && process_->get_exit_code() > get_signal_exit_code(0);
+bool SignalProbe::has_received_signal() const {
+  return process_ && read_pending_signals(process_->get_pid()).any();
 }
 
-int SignalProbe::take_signal() {
-  // The kernel fixes the exit code when the first fatal signal is sent.
-  const int number = process_ ? process_->kill_and_wait() - get_signal_exit_code(0) : 0;
+std::bitset<NSIG> SignalProbe::take_signals() {
+  std::bitset<NSIG> signals;
+  if (process_) {
+    signals = read_pending_signals(process_->get_pid());
+    process_->kill_and_wait();
+  }
   start_process();
-  return number > 0 && number != SIGKILL ? number : 0;
+  return signals;
 }
 
 Result<CommandOutcome> run_command(const CommandLine& command, const TerminationSignals& signals,

@@ -6,7 +6,7 @@
 
 namespace mayfly {
 
-/// A child that the next signal kills, which shows that the signal went to more than this process.
+/// A child whose pending signals show that a signal went to more than this process.
 class SignalProbe {
  public:
   explicit SignalProbe(bool has_own_group);
@@ -14,10 +14,10 @@ class SignalProbe {
   SignalProbe& operator=(const SignalProbe&) = delete;
   ~SignalProbe();
 
-  bool has_received_signal();
+  bool has_received_signal() const;
 
-  /// Returns the first signal since the last call, or 0.
-  int take_signal();
+  /// Returns the signals since the last call, indexed by number.
+  std::bitset<NSIG> take_signals();
 
  private:
   void start_process();

@@ -262,6 +262,7 @@ int run_with_store(const Arguments& arguments, JobSummary& summary) {
 }  // namespace
 
 int run_job(const Arguments& arguments) {
+  block_warning_signals();
   if (const Status status = begin_job_staging(arguments); !status) {
     return report_error(status.get_error(), kExitUsage);
   }

@@ -16,7 +16,8 @@ thread_local std::atomic<char*> gated_path = nullptr;
 
 int get_expiry_signal() { return SIGRTMIN; }
 
-void clear_gated_path(int /*signal*/) {
+void clear_gated_path(int /*signal*/, siginfo_t* information, void* /*context*/) {
+  if (information->si_code != SI_TIMER) return;  // A scheduler may send the same signal.
   if (char* const path = gated_path) *path = '\0';
 }
 
@@ -24,8 +25,8 @@ void enable_expiry_signal() {
   thread_local bool is_enabled = false;
   if (std::exchange(is_enabled, true)) return;
   struct sigaction action = {};
-  action.sa_handler = clear_gated_path;
-  action.sa_flags = SA_RESTART;
+  action.sa_sigaction = clear_gated_path;
+  action.sa_flags = SA_RESTART | SA_SIGINFO;
   ::sigaction(get_expiry_signal(), &action, nullptr);
   sigset_t signals;
   ::sigemptyset(&signals);

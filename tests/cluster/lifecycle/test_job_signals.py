@@ -15,7 +15,7 @@ from support.system import find_processes, signal_processes, wait_until
 # A parent and its child print each signal. SIGHUP makes them exit.
 PRINT_SIGNALS = """
 import os, signal
-numbers = {signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM, signal.SIGHUP}
+numbers = signal.valid_signals() - {signal.SIGCHLD, signal.SIGCONT}
 signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
 role = "parent" if os.fork() else "child"
 os.write(1, b"started\\n")
@@ -29,6 +29,16 @@ results=$MAYFLY_ROOT/results
 trap 'sleep 1; echo state > $results/checkpoint$SLURM_PROCID; exit' TERM USR1
 mkdir -p $results && echo data > $results/result$SLURM_PROCID && echo started
 while :; do sleep 0.1; done
+"""
+
+SAVE_AT_EACH_SIGNAL = """
+import os, pathlib, signal
+numbers = signal.valid_signals() - {signal.SIGTERM}
+signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
+os.write(1, b"started\\n")
+while number := signal.sigwait(numbers):
+    pathlib.Path(os.environ["MAYFLY_ROOT"], os.environ["SLURM_PROCID"]).write_text("state")
+    os.write(1, f"saved {number:d}.\\n".encode())
 """
 
 SLURM_OPTIONS = "--interface eth0 --memory 128M --disk 256M --disk-dir /media"
@@ -63,6 +73,10 @@ def assert_results(archive, suffixes):
     (os.killpg, signal.SIGUSR1, ["child", "parent"]),
     (signal_tree, signal.SIGUSR2, ["child", "parent"]),
     (signal_tree, signal.SIGTERM, ["child", "parent"]),
+    (os.kill, signal.SIGALRM, ["parent"]),
+    (os.kill, signal.SIGURG, ["parent"]),
+    (os.killpg, signal.SIGRTMIN, ["child", "parent"]),
+    (signal_tree, signal.SIGQUIT, ["child", "parent"]),
 ])
 def test_signal_reaches_its_receivers_once(store, send_signal, number, expected_roles):
     job = store.spawn_cli("run", *store.get_options(2), "--grace-period", "60s", "--",
@@ -76,11 +90,18 @@ def test_signal_reaches_its_receivers_once(store, send_signal, number, expected_
     wait_for_exit(job)
 
 
-@pytest.mark.parametrize("launcher", ["local", "mpi"])
-def test_user_signals_end_no_process_of_a_store(start_store, launcher):
+WARNING_SIGNALS = signal.valid_signals() - {
+    signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
+
+
+@pytest.mark.parametrize("launcher, numbers", [
+    ("local", WARNING_SIGNALS),
+    ("mpi", [signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGQUIT, signal.SIGRTMIN])],
+    ids=["local", "mpi"])
+def test_user_signals_end_no_process_of_a_store(start_store, launcher, numbers):
     store = start_store(3, "--launcher", launcher)
     processes = find_processes(store.directory)
-    for number in (signal.SIGUSR1, signal.SIGUSR2):
+    for number in numbers:
         signal_processes(processes, number)
     (store.mounts[0] / "file").write_text("data")
     assert (store.mounts[2] / "file").read_text() == "data"
@@ -142,6 +163,18 @@ def test_checkpoints_are_published_after_scancel(start_slurm, scancel_options, p
     assert_results(slurm.shared_directory / "results", range(3))
     assert (read_unfinished_cause(slurm.shared_directory / "report") is None) == is_warning
     wait_until(lambda: not slurm.find_leftovers())
+
+
+def test_store_serves_the_handlers_of_any_warning_from_slurm(start_slurm):
+    slurm = start_slurm(3)
+    numbers = [signal.SIGALRM, signal.SIGQUIT, signal.SIGABRT, signal.SIGTSTP, signal.SIGRTMIN]
+    (slurm.shared_directory / "worker").write_text(SAVE_AT_EACH_SIGNAL)
+    job = slurm.submit_job("--nodes=3", "--no-kill", script=f"""
+        mayfly run {SLURM_OPTIONS} -- srun --overlap /usr/bin/python3 worker""")
+    job.wait_for_output("started", count=3)
+    for number in numbers:
+        job.cancel(f"--signal={number:d}")
+        job.wait_for_output(f"saved {number:d}.", count=3)
 
 
 def test_run_that_gets_no_signal_learns_of_the_cancellation(start_slurm):

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <csignal>
 #include <filesystem>
 #include <thread>
 
@@ -43,6 +44,15 @@ TEST_F(LeaseGateTest, RefusesCallThatIsDelayedAfterTheCheck) {
   };
   EXPECT_EQ(gate_.run_call(term, path_, create_late), std::nullopt);
   EXPECT_FALSE(std::filesystem::exists(path_));
+}
+
+TEST_F(LeaseGateTest, SameSignalFromASchedulerRefusesNoCall) {
+  const uint64_t term = gate_.extend_deadline(get_boot_time() + std::chrono::hours(1));
+  const auto signal_and_create = [](const char* path) {
+    ::raise(SIGRTMIN);
+    return create_directory(path);
+  };
+  EXPECT_EQ(gate_.run_call(term, path_, signal_and_create), 0);
 }
 
 TEST_F(LeaseGateTest, MissedDeadlineEndsTheTerm) {
