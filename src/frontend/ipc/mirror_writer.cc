@@ -23,7 +23,8 @@ AttributeEntry make_attribute_entry(const FileState& file, const Attributes& att
                                                                    is_record_lock_holder)};
 }
 
-MirrorWriter::MirrorWriter(std::span<std::byte> region) : layout_(region) {
+MirrorWriter::MirrorWriter(std::span<std::byte> region, const KernelFiles* kernel_files)
+    : layout_(region), kernel_files_(kernel_files) {
   layout_.header->owner = ::geteuid();
 }
 
@@ -43,7 +44,12 @@ void MirrorWriter::publish_lease(MirroredLease lease) {
 }
 
 void MirrorWriter::publish_attributes(const FileState& file) {
-  layout_.attributes.insert(make_attribute_entry(file, file.get_attributes()));
+  const Attributes attributes = file.get_attributes();
+  if (kernel_files_ != nullptr &&
+      (kernel_files_->is_catching_up() || !kernel_files_->is_kernel_current(attributes))) {
+    return withdraw_attributes(attributes.id);
+  }
+  layout_.attributes.insert(make_attribute_entry(file, attributes));
 }
 
 void MirrorWriter::publish_name(const EntryName& name, FileId file) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/protocol/mirror_layout.h"
+#include "frontend/fuse/operations/kernel_files.h"
 #include "fs/api/cache_observer.h"
 
 namespace mayfly::ipc {
@@ -11,8 +12,9 @@ AttributeEntry make_attribute_entry(const FileState& file, const Attributes& att
 /// The daemon's side of the mirror region. Methods run on the executor.
 class MirrorWriter final : public CacheObserver {
  public:
-  /// `region` is zeroed, and outlives the thread that calls `bind_to_thread`.
-  explicit MirrorWriter(std::span<std::byte> region);
+  /// `region` is zeroed, and outlives the thread that calls `bind_to_thread`. The mirror omits the
+  /// files whose mappings `kernel_files` has yet to update.
+  explicit MirrorWriter(std::span<std::byte> region, const KernelFiles* kernel_files = nullptr);
 
   /// Makes clients consider the daemon alive until the calling thread exits.
   void bind_to_thread();
@@ -28,6 +30,7 @@ class MirrorWriter final : public CacheObserver {
 
  private:
   MirrorLayout layout_;
+  const KernelFiles* const kernel_files_;
   bool has_stale_locks_ = false;
 };
 

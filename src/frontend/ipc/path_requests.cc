@@ -78,6 +78,10 @@ Task<Reply> serve_resolve_path(const Context& context, Request request,
   const std::string path(reinterpret_cast<const char*>(buffer.data()), request.length);
   const Result<Attributes> file =
       co_await walk_path(context, request.file, path, static_cast<ResolvePurpose>(request.flags));
+  if ((file || file.get_code() == ENOENT) && context.kernel_files.is_catching_up())
+    co_await context.kernel_files.catch_up();
+  // A writer's close ends its registration before it updates this node's mappings.
+  if (file && !context.kernel_files.is_kernel_current(*file)) co_return Reply{kUseMount};
   // After any other error, the kernel's attempt does not cost another timeout.
   if (!file) {
     const int code = file.get_error().to_errno();

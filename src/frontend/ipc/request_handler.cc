@@ -42,9 +42,12 @@ Task<bool> deliver_data(ReadResult& data, const Request& request, std::span<std:
 
 Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer,
                        ReadLoan* loan) {
-  // Once a file of the read mount has a writer, the kernel's GETATTR must update its mappings.
+  // During and after a change of a file of the read mount, the kernel's GETATTR must update its
+  // mappings.
   const auto needs_revalidation = [&] {
-    return request.handle == 0 && !context.cache.export_file(request.file);
+    return request.handle == 0 && (!context.cache.export_file(request.file) ||
+                                   !context.kernel_files.is_kernel_current(
+                                       context.cache.get_file(request.file)->get_attributes()));
   };
   if (needs_revalidation()) co_return Reply{kUseMount};
   const std::optional<FileHandle> handle = find_read_handle(context, request);
@@ -57,6 +60,10 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
   Result<ReadResult> data =
       co_await context.file_system.read_file(*handle, request.offset, request.length);
   if (!data) co_return Reply{data.get_error().to_errno()};
+  if (context.kernel_files.is_catching_up()) {
+    data->credit = {};  // The catch-up reads too.
+    co_await context.kernel_files.catch_up();
+  }
   if (!co_await deliver_data(*data, request, buffer, loan)) co_return Reply{kUseMount};
   if (request.handle != 0) {
     co_await context.kernel_files.revalidate_after_read(

@@ -60,7 +60,7 @@ Server::Server(ThreadedExecutor& executor, const Context& context, SharedMemory 
     : executor_(executor),
       context_(context),
       mirror_memory_(std::move(mirror_memory)),
-      mirror_(mirror_memory_.mapping.get_bytes()),
+      mirror_(mirror_memory_.mapping.get_bytes(), &context.kernel_files),
       budget_(session_bytes),
       acceptor_(executor.get_thread(0), std::move(listener)) {}
 

@@ -325,6 +325,41 @@ TEST_F(PageCacheTest, ReplyToATruncateHasTheNewSize) {
   EXPECT_EQ(truncate_locally(2 * page_size), 2 * page_size);
 }
 
+TEST_F(PageCacheTest, KernelIsNotCurrentBetweenACloseAndItsUpdate) {
+  read_and_close_file();
+  open_file(/*is_read_write=*/false);
+  EXPECT_TRUE(cache.is_kernel_current(get_attributes()));
+  write_remotely(0, Page(1, std::byte{'r'}));
+  EXPECT_FALSE(cache.is_kernel_current(get_attributes()));
+  revalidate_file();
+  EXPECT_THAT(kernel.pages, testing::IsEmpty());
+}
+
+TEST_F(PageCacheTest, CatchUpAppliesTheChangesOfAnEvictionBeforeAndAfterTheRejoin) {
+  cache.track_lease(local.get_membership());
+  map_pages(3);
+  EXPECT_FALSE(cache.is_catching_up());
+  cluster.pause_node({0});
+  write_remotely(0, Page(1, std::byte{'r'}));
+  simulation.run_for(10s);
+  cluster.resume_node({0});
+  ASSERT_FALSE(local.get_membership().has_lease());
+  local.run_task(cache.catch_up());
+  EXPECT_THAT(kernel.pages, testing::SizeIs(2));
+
+  cluster.pause_node({0});
+  simulation.run_for(10s);
+  write_remotely(2 * page_size, Page(3 * page_size, std::byte{'r'}));
+  cluster.resume_node({0});
+  ASSERT_TRUE(cluster.wait_until_protected());
+  simulation.run_for(60s);
+  ASSERT_TRUE(local.get_membership().has_lease() && cache.is_catching_up());
+  local.run_task(cache.catch_up());
+  EXPECT_FALSE(cache.is_catching_up());
+  EXPECT_THAT(kernel.pages, testing::ElementsAre(testing::Key(page_size)));
+  EXPECT_EQ(kernel.size, 5 * page_size);
+}
+
 TEST_F(PageCacheTest, ReadOnlyPagesAreDroppedWhenTheLeaseExpires) {
   look_up_file();
   const KernelFile file = open_file(/*is_read_write=*/false);

@@ -26,11 +26,16 @@ std::optional<FileId> record_attributes(PageCache& page_cache, const Result<Repl
 
 template <typename Reply>
 Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
-                     bool is_for_open_file, Task<Result<Reply>> operation, auto on_success) {
+                     bool is_for_open_file, bool awaits_catch_up, Task<Result<Reply>> operation,
+                     auto on_success) {
   ClientCharge charge(dispatcher.client_memory);
   charge.set_bytes(kRequestBytes);
   PageCache& page_cache = std::get<PageCache&>(dispatcher.components);
   Result<Reply> result = co_await std::move(operation).bind_process({caller.thread, ::getsid});
+  // These replies reveal nothing of other nodes, and a node that is cut off cannot catch up.
+  const bool is_local = std::same_as<Reply, IoctlReply> || std::same_as<Reply, FileSystemUsage> ||
+                        (!result && result.get_error().to_errno() == EIO);
+  if (awaits_catch_up && !is_local && page_cache.is_catching_up()) co_await page_cache.catch_up();
   if constexpr (std::is_void_v<decltype(on_success(dispatcher, *result))>) {
     if (result) on_success(dispatcher, *result);
   } else {
@@ -97,8 +102,12 @@ void post_recorded_request(fuse_req_t request, auto on_success, Method Component
     Component& component = std::get<Component&>(dispatcher.components);
     const auto serve = [&](auto task) {
       constexpr bool kIsForOpenFile = (std::same_as<Arguments, fuse_file_info> || ...);
+      // The catch-up may wait for the page locks and writebacks that their requests block.
+      constexpr bool kAwaitsCatchUp =
+          !std::same_as<Component, ReadGuard> && !std::same_as<Component, WriteGuard>;
       dispatcher.executor.spawn(serve_request(dispatcher, std::move(request), caller,
-                                              kIsForOpenFile, std::move(task), on_success));
+                                              kIsForOpenFile, kAwaitsCatchUp, std::move(task),
+                                              on_success));
     };
     if constexpr (std::invocable<decltype(method), Component&, Caller, Arguments...>) {
       serve((component.*method)(caller, std::move(arguments)...));

@@ -21,6 +21,7 @@ Task<> wait_for_expiry(Executor& executor, const Membership& membership) {
 
 Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page_cache,
                      LeaseObserver* observer) {
+  page_cache.track_lease(membership);
   while (true) {
     const LeaseId lease = membership.get_lease_id();
     co_await wait_for_expiry(executor, membership);
@@ -38,7 +39,8 @@ Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page
       co_await membership.get_change_condition().wait(deadline);
     }
     page_cache.resume_writebacks();
-    // After an eviction, the restoration of each hold revalidates its file.
+    // After an eviction, the restoration of each hold revalidates its file. Replies do not rely on
+    // that, but wait for `PageCache::catch_up`.
     if (membership.get_lease_id() != lease) continue;
     executor.spawn(page_cache.revalidate_readable_files());
     if (observer != nullptr) executor.spawn(observer->revalidate_files());

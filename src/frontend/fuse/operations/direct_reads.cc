@@ -49,6 +49,10 @@ Task<Result<ReadResult>> DirectReads::read_bytes(Caller caller, fuse_file_info i
     CO_RETURN_IF_ERROR(co_await page_cache_.write_back_range(source));
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await file_system_.read_file(file.handle, offset, length));
+  if (page_cache_.is_catching_up()) {
+    data.credit = {};  // The catch-up reads too.
+    co_await page_cache_.catch_up();
+  }
   // A revalidation drops pages, which an unknown buffer may have pinned.
   const bool may_drop_buffer = destination.is_unknown && page_cache_.may_be_mapped(file.id);
   bool needs_revalidation = false;

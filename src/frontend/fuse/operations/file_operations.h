@@ -106,6 +106,11 @@ class FileOperations final : public KernelFiles {
   bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
   Task<> revalidate_after_read(FileHandle handle, uint64_t end) override;
+  bool is_kernel_current(const Attributes& attributes) const override {
+    return page_cache_.is_kernel_current(attributes);
+  }
+  bool is_catching_up() const override { return page_cache_.is_catching_up(); }
+  Task<> catch_up() override { return page_cache_.catch_up(); }
   void add_mapped_files(pid_t process, const ipc::MappedFileTable& table) override {
     writers_.add_mapped_files(process, table);
   }

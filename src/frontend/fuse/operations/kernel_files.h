@@ -22,6 +22,11 @@ class KernelFiles {
   /// reads too, so release the read's credit first.
   virtual Task<> revalidate_after_read(FileHandle handle, uint64_t end) = 0;
 
+  /// See the methods of `PageCache`.
+  virtual bool is_kernel_current(const Attributes& /*attributes*/) const { return true; }
+  virtual bool is_catching_up() const { return false; }
+  virtual Task<> catch_up() { co_return; }
+
   /// `table` must stay valid until its removal.
   virtual void add_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {}
   virtual void remove_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {}

@@ -331,6 +331,7 @@ Task<Result<IoctlReply>> NamespaceOperations::lock_directory(FileId directory, u
   if ((operation & LOCK_NB) != 0) interruption = {};
   CO_RETURN_IF_ERROR(co_await file_system_.set_lock(lock_handles_.at(handle),
                                                     decode_flock(handle, operation), interruption));
+  co_await page_cache_.catch_up();
   co_return IoctlReply();
 }
 

@@ -159,6 +159,11 @@ bool PageCache::is_file_open(FileId file) const {
   return cached && !cached->handles.empty();
 }
 
+bool PageCache::is_kernel_current(const Attributes& attributes) const {
+  const auto cached = files_.find(attributes.id);
+  return cached == files_.end() || !cached->second->needs_update(attributes);
+}
+
 bool PageCache::has_readers(FileId file) const {
   const FilePointer cached = find_file(file);
   return cached && cached->read_only_count + cached->read_write_count > 0;

@@ -15,6 +15,8 @@
 
 namespace mayfly {
 
+class Membership;
+
 /// Keeps the kernel's size and pages of the open files up to date.
 ///
 /// The server keeps no model of the kernel's size: it measures it, and corrects it with
@@ -198,6 +200,22 @@ class PageCache {
   /// Serves `MountAction::kRevalidate` for each file that `has_readers`.
   Task<> revalidate_readable_files();
 
+  /// Enables `is_catching_up`. `membership` must outlive this object.
+  void track_lease(const Membership& membership);
+
+  /// Returns whether other nodes' syncs may have skipped this mount, because its node is or was
+  /// evicted. Such a node still gets replies to its reads.
+  bool is_catching_up() const;
+
+  /// Precedes each reply that can reveal another node's progress. Returns once the kernel has the
+  /// changes that were synced before the call. The caller may hold no page lock, update lock or
+  /// credit, nor delay writebacks.
+  Task<> catch_up();
+
+  /// Returns whether a call that reports `attributes` may bypass the kernel, because its request
+  /// would change neither the kernel's size nor its pages.
+  bool is_kernel_current(const Attributes& attributes) const;
+
   /// Awaits `operation` for a request whose caller holds the inode lock of `file`. Use it if
   /// `operation` waits for a revalidation, which needs that lock.
   Task<Status> lend_inode_lock(FileId file, Task<Status> operation);
@@ -318,6 +336,11 @@ class PageCache {
   // In page_cache_leases.cc.
   std::vector<FileId> list_readable_files() const;
   Task<> drop_pages(FilePointer cached);
+  struct CatchUp;
+  Task<> run_catch_up();
+  Task<> update_missed_files(std::shared_ptr<CatchUp> state);
+  Task<Status> update_missed_file(FileId file);
+  Task<Status> drop_missed_file(FileId file);
 
   // In page_cache_syncs.cc.
   Task<Status> inspect_tail(FilePointer cached, MappedPages::OmittedTail tail);
@@ -373,6 +396,11 @@ class PageCache {
   Condition size_update_changed_;
   TimePoint writeback_resume_time_;
   Condition writebacks_resumed_;
+  const Membership* membership_ = nullptr;
+  LeaseId caught_up_lease_;  ///< The kernel has all changes that were synced before it began.
+  uint64_t started_catch_up_count_ = 0;
+  uint64_t finished_catch_up_count_ = 0;
+  Condition catch_up_finished_;
 };
 
 }  // namespace mayfly

@@ -44,6 +44,7 @@ Task<Result<NodeReply>> ReadOperations::get_attributes(uint64_t node_id, bool is
   // `NodePages` lowers the size with a `stat`.
   if (co_await is_private_call()) co_return make_private_reply(node, is_for_descriptor);
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await pages_.revalidate_node(node));
+  co_await page_cache_.catch_up();
   // The library's mappings of this descriptor are on the main mount.
   CO_RETURN_IF_ERROR(
       co_await page_cache_.revalidate_file(attributes, /*may_have_inode_lock=*/false));
@@ -97,6 +98,7 @@ Task<Status> ReadOperations::set_lock(uint64_t node_id, FileLock lock, std::stop
   CO_RETURN_IF_ERROR(co_await file_system_.set_lock(node->lock_handle.value_or(node->handle), lock,
                                                     std::move(wait)));
   if (is_unlock) co_return {};
+  co_await page_cache_.catch_up();
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await pages_.revalidate_node(node));
   co_return co_await page_cache_.revalidate_file(attributes, /*may_have_inode_lock=*/false);
 }
