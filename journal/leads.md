@@ -34,7 +34,7 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | A copy within the archive ignores `--archive-bandwidth` | [Fixed](bugs/staging-duplicate-ignores-bandwidth.md) |
 | A `fence-*` directory remains on NFS after an eviction | [Fixed](bugs/staging-resumed-writer-leaves-fence.md) for the one way that was found |
 | `down` leaves a daemon that was replaced on another host, whose `status` says `ready` | [Fixed](bugs/operation-replaced-daemon-outlives-store.md). `status` describes the store, not the local daemon |
-| A stage-out finds a damaged file after faults in a store that is 90% full | Reproduced, and [as documented](../docs/semantics.md#damaged-files): a crash of one of 4 nodes takes the free space, so `msync` of new pages gives `ENOSPC`, which damages the file. With `write` instead of a mapping, none was damaged after a crash or a pause (one run each). The tester's own case was not traced |
+| A stage-out finds a damaged file after faults in a store that is 90% full | Reproduced, and [as documented](../docs/semantics.md#damaged-files): a crash of one of 4 nodes takes the free space, so `msync` of new pages gives `ENOSPC`, which damages the file. With `write` instead of a mapping, none was damaged after a crash or a pause (one run each). The tester's own case was not traced. In a later run, `write` of the same new pages got `ENOSPC` too, 3 s later nothing was free, and `msync` of stored pages succeeded. So waiting would not help |
 | Repeating an interrupted `recover --commit previous` selects the rejected commit | [Fixed](bugs/checkpoint-repeated-selection-is-undone.md) |
 | If every commit was unclean, `last-clean` selects an empty directory | As intended: that was the last clean state (`PartThatIsClosedAfterTheMarkerDoesNotChangeItsCommit`) |
 
@@ -45,7 +45,6 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
   196 repetitions passed. A review found such a window only for
   [a moved checkpoint](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md).
-- One `msync` gave `EIO` without a fault, with two writers and two mappers that rarely synced.
 - h5py reported a truncated file when writers contended under `--write-behind`; no control was run.
 - A job that was begun by release 0.1.0 and is resumed with another `--report` path does not report the earlier results.
 - A withheld result that the user moves into place does not enter the report.

@@ -1,11 +1,14 @@
-"""The records of mapped pages outlast a scan of another file that is open with O_RDWR."""
+"""The records of mapped pages suffice for a merge, also after a scan of another file."""
 
+import contextlib
 import ctypes
 import mmap
 import os
 import random
 
-from support.posix import CACHED_MODE, MIB, map_file, open_descriptor
+import pytest
+
+from support.posix import CACHE_MODES, CACHED_MODE, MIB, map_file, open_descriptor
 
 # A daemon with 256 MiB has records for about 230 MiB, and copies of less than 1 MiB.
 SCANNED_SIZE = 400 * MIB
@@ -42,3 +45,63 @@ def test_scan_drops_no_mapped_page(start_store):
         residency = ctypes.c_ubyte()
         assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(residency)) == 0
         assert residency.value & 1
+
+
+ROW_SIZE = mmap.PAGESIZE // 8
+ARRAY_SIZE = 4 * MIB
+
+
+def store_rows(mapping, expected, first_index, stride):
+    for offset in range(first_index * ROW_SIZE, ARRAY_SIZE, stride * ROW_SIZE):
+        mapping[offset:offset + ROW_SIZE] = expected[offset:offset + ROW_SIZE]
+
+
+@pytest.mark.parametrize("mode", CACHE_MODES)
+@pytest.mark.parametrize("has_zeros", [True, False], ids=["new", "overwritten"])
+def test_interleaved_rows_of_two_nodes_merge(start_store, mode, has_zeros):
+    """The first node has stored rows, and has lost most copies, when the second opens the file."""
+    first, second, third = start_store(3, environment=CACHE_MODES[mode]).mounts
+    generator = random.Random(1)
+    (third / "array").write_bytes(bytes(ARRAY_SIZE) if has_zeros
+                                  else generator.randbytes(ARRAY_SIZE))
+    expected = generator.randbytes(ARRAY_SIZE)
+    with contextlib.ExitStack() as stack:
+        early = stack.enter_context(map_file(first / "array"))
+        store_rows(early, expected, 0, 4)
+        late = stack.enter_context(map_file(second / "array"))
+        store_rows(late, expected, 1, 4)
+        late.flush()
+        store_rows(early, expected, 2, 4)
+        store_rows(late, expected, 3, 4)
+        early.flush()
+        late.flush()
+    assert (third / "array").read_bytes() == expected
+
+
+def test_rows_merge_into_pages_that_were_read_before_the_second_open(start_store):
+    first, second, third = start_store(3).mounts
+    generator = random.Random(1)
+    (third / "array").write_bytes(generator.randbytes(ARRAY_SIZE))
+    expected = generator.randbytes(ARRAY_SIZE)
+    with map_file(first / "array") as early:
+        assert early[:] != expected
+        with map_file(second / "array") as late:
+            store_rows(early, expected, 0, 2)
+            store_rows(late, expected, 1, 2)
+            late.flush()
+            early.flush()
+    assert (third / "array").read_bytes() == expected
+
+
+def test_interleaved_rows_merge_beyond_the_copies(start_store, request):
+    first, second, third = start_store(3).mounts
+    (third / "array").write_bytes(random.Random(1).randbytes(64 * MIB))
+    with map_file(first / "array") as early, map_file(second / "array") as late:
+        expected = bytes(value ^ 1 for value in early[:][:3])
+        early[1] = expected[1]
+        late[0], late[2] = expected[0], expected[2]
+        request.applymarker(pytest.mark.xfail(
+            strict=False, raises=OSError, reason="the copies hold a quarter of the RAM tier"))
+        late.flush()
+        early.flush()
+    assert (third / "array").read_bytes()[:3] == expected

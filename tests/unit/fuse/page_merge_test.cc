@@ -30,6 +30,14 @@ TEST(ReconstructBaseTest, SucceedsForChangesOnOppositeSides) {
   EXPECT_TRUE(can_reconstruct("abcdeXgX", "YbYdefgh"));
 }
 
+TEST(ReconstructBaseTest, SucceedsForInterleavedChangesOfZeros) {
+  using namespace std::string_view_literals;
+  const Page base = make_page("a\0\0\0e\0\0\0"sv);
+  EXPECT_EQ(
+      reconstruct_base(hash_page(base), make_page("aX\0XeX\0\0"sv), make_page("a\0Y\0e\0Y\0"sv)),
+      base);
+}
+
 TEST(ReconstructBaseTest, FailsForInterleavedOrOverlappingChanges) {
   EXPECT_FALSE(can_reconstruct("abcXXfgh", "YbcdefgY"));
   EXPECT_FALSE(can_reconstruct("XXXXefgh", "abcYYYYY"));

@@ -119,6 +119,7 @@ class SessionServer final : public FuseServer {
         });
     files_.set_read_mount_filter(
         [this](FileId file) { return read_mount_ && read_mount_->find_handle(file); });
+    page_cache_.get_mapped_pages().set_client_memory(dispatcher_.client_memory);
     page_cache_.set_mapping_inspector(std::bind_front(&SessionServer::may_map_range, this));
     ASSIGN_OR_RETURN(session_, create_session(std::move(descriptors.main.device),
                                               make_fuse_callbacks(), &dispatcher_));
@@ -139,6 +140,9 @@ class SessionServer final : public FuseServer {
   }
 
   Task<MountState> update_mounts(MountUpdate update) {
+    // After a failure, a merge that lacks its copy fails.
+    if (update.action == MountAction::kWriteBack && !update.may_be_inode_locked)
+      std::ignore = co_await page_cache_.prepare_for_remote_writer(update.file);
     const bool has_read_nodes = read_mount_ && co_await read_mount_->update_mount(update);
     MountState state = co_await page_cache_.update_mount(update);
     state.has_readers |= has_read_nodes;

@@ -340,13 +340,16 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
   files_.emplace(file.handle.value, file);
   const bool is_empty =
       (flags & O_TRUNC) != 0 || (has_emptied_file && !page_cache_.is_file_open(file.id));
+  const bool is_first_read_write =
+      file.is_read_write && !page_cache_.get_mapped_pages().contains_file(file.id);
   Status added =
       co_await page_cache_.add_file(file, opened.attributes, is_empty, (flags & O_TRUNC) != 0);
   if (added && file.is_writable && caller.thread == 0 && locks_from_end_ != nullptr)
     added = co_await locks_from_end_->add_hidden_opener(file.id);
   const bool may_have_remote_writer =
       file.is_writable ? opened.attributes.has_several_writers : opened.attributes.has_writer;
-  if (added && may_have_remote_writer && does_munmap_queue_writebacks())
+  // That request also tells the other nodes' mappings of this writer.
+  if (added && may_have_remote_writer && (does_munmap_queue_writebacks() || is_first_read_write))
     added = co_await collect_unmapped_stores(file, flags);
   if (write_calls_ != nullptr) write_calls_->add_handle(file, opened.attributes.size, is_empty);
   if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);

@@ -73,6 +73,7 @@ Task<> MappedPages::remove_file(KernelFile file) {
   if (!mapped->handles.empty()) co_return;
   files_.erase(file.id);
   served_pages_.remove_file(file.id);
+  shared_bases_.remove_file(file.id);
   written_pages_.remove_file(file.id);
   mappable_files_.erase(file.id);
 }
@@ -169,7 +170,9 @@ Task<Result<MappedPages::PageData>> MappedPages::read_pages(KernelFile file, uin
   mapped->read_extent = {file.id, std::min(extent.begin, range.begin),
                          std::max(extent.end, range.end)};
   for (uint64_t position = offset; position < offset + length; position += get_page_size()) {
-    served_pages_.add_page(file.id, position, copy_page(data, position));
+    const Page page = copy_page(data, position);
+    served_pages_.add_page(file.id, position, page);
+    copy_shared_base(file.id, position, page);
     const uint64_t end = std::min(position + get_page_size(), offset + data.length);
     if (mapped->ranges_beyond_size.erase(position) > 0) {
       auto& sizes = mapped->untaken_sizes;
@@ -211,6 +214,7 @@ Task<Result<MappedPages::Transfer>> MappedPages::record_write(KernelFile file, u
     }
     if (part.size() == get_page_size()) {
       served_pages_.add_page(file.id, part_range.begin, part);
+      copy_shared_base(file.id, part_range.begin, part);
     } else {
       CO_RETURN_IF_ERROR(co_await record_partial_write(file, part_range.begin, part));
     }
@@ -283,8 +287,10 @@ Task<Result<std::vector<FileRange>>> MappedPages::find_stale_ranges(MappedFile& 
                       co_await file_system_.read_for_comparison(
                           mapped.handles.front().handle, range.begin, range.end - range.begin));
   for (uint64_t offset = range.begin; offset < range.end; offset += get_page_size()) {
+    const Page stored = copy_page(data, offset);
     if (!mapped.ranges_beyond_size.contains(offset) &&
-        served_pages_.find_checksum(range.file, offset) == hash_page(copy_page(data, offset))) {
+        served_pages_.find_checksum(range.file, offset) == hash_page(stored)) {
+      copy_shared_base(range.file, offset, stored);
       continue;
     }
     if (stale.empty() || stale.back().end != offset) stale.push_back({range.file, offset});
@@ -364,9 +370,23 @@ Task<> MappedPages::remove_retired_segments() {
   is_removing_segments_ = false;
 }
 
+/// `contents` is the recorded base of the page at `offset`.
+void MappedPages::copy_shared_base(FileId file, uint64_t offset, PageView contents) {
+  if (!shared_bases_.contains_file(file)) return;
+  const std::optional<uint64_t> checksum = served_pages_.find_checksum(file, offset);
+  if (checksum && !served_pages_.is_zero_checksum(*checksum))
+    shared_bases_.update_base(file, offset, *checksum, contents);
+}
+
+std::optional<Page> MappedPages::find_base_copy(FileId file, uint64_t offset,
+                                                uint64_t checksum) const {
+  if (const Page* base = shared_bases_.find_base(file, offset, checksum)) return *base;
+  return served_pages_.find_contents(checksum);
+}
+
 Task<Result<std::optional<Page>>> MappedPages::find_base(KernelFile file, uint64_t offset,
                                                          uint64_t checksum) {
-  if (std::optional<Page> copy = served_pages_.find_contents(checksum)) co_return copy;
+  if (std::optional<Page> copy = find_base_copy(file.id, offset, checksum)) co_return copy;
   CO_ASSIGN_OR_RETURN(Page modified, co_await pages_.retrieve_page(file.id, offset));
   modified.resize(get_page_size());
   CO_ASSIGN_OR_RETURN(const ReadResult data, co_await file_system_.read_for_comparison(
@@ -389,6 +409,7 @@ Task<Status> MappedPages::record_partial_write(KernelFile file, uint64_t offset,
     if (base) {
       std::ranges::copy(bytes, &(*base)[offset - page_offset]);
       served_pages_.update_page(file.id, page_offset, *base);
+      copy_shared_base(file.id, page_offset, *base);
     } else {
       served_pages_.remove_page(file.id, page_offset);
     }
@@ -446,7 +467,7 @@ Task<Result<ChangedRanges>> MappedPages::find_changes(MappedFile& mapped, Kernel
 
     const std::optional<uint64_t> checksum = served_pages_.find_checksum(file.id, offset);
     if (!checksum) co_return make_error(EIO, "the page at offset {} has no record", offset);
-    std::optional<Page> base = served_pages_.find_contents(*checksum);
+    std::optional<Page> base = find_base_copy(file.id, offset, *checksum);
     const auto found = mapped.ranges_beyond_size.find(offset);
     const auto beyond_size =
         found == mapped.ranges_beyond_size.end() ? ChangedRanges::Range() : found->second;
@@ -479,6 +500,7 @@ Task<Result<ChangedRanges>> MappedPages::find_changes(MappedFile& mapped, Kernel
     }
     std::copy_n(modified.begin(), page_bytes.size(), base->begin());
     served_pages_.update_page(file.id, offset, *base);
+    copy_shared_base(file.id, offset, *base);
   }
   co_return changes;
 }

@@ -9,6 +9,7 @@
 #include "base/condition.h"
 #include "frontend/fuse/page_cache/kernel_cache.h"
 #include "frontend/fuse/page_cache/served_pages.h"
+#include "frontend/fuse/page_cache/shared_bases.h"
 #include "frontend/fuse/page_cache/written_pages.h"
 
 namespace mayfly {
@@ -78,6 +79,22 @@ class MappedPages {
   const absl::btree_set<FileId>& get_mappable_files() const { return mappable_files_; }
 
   WrittenPages& get_written_pages() { return written_pages_; }
+
+  /// See `SharedBases`.
+  void set_client_memory(ClientMemory& memory) { shared_bases_.set_client_memory(memory); }
+
+  bool contains_file(FileId file) const { return files_.contains(file); }
+
+  /// Returns whether `file` is open for reading and writing, and `mark_shared` has not followed.
+  bool is_unshared(FileId file) const {
+    return files_.contains(file) && !shared_bases_.contains_file(file);
+  }
+
+  /// Records that another node writes `file`. The bases of its later pages get a copy, and so do
+  /// those that `drop_stale_pages` keeps.
+  void mark_shared(FileId file) {
+    if (files_.contains(file)) shared_bases_.add_file(file);
+  }
 
   /// Recovers the dropped pages in `range`, and returns its file's outcome since the previous call.
   Task<Recovery> recover_range(FileRange range);
@@ -156,6 +173,8 @@ class MappedPages {
   Task<bool> try_drop_pages(FileRange range);
   Task<> evict_segment();
   Task<> remove_retired_segments();
+  void copy_shared_base(FileId file, uint64_t offset, PageView contents);
+  std::optional<Page> find_base_copy(FileId file, uint64_t offset, uint64_t checksum) const;
   Task<Result<std::optional<Page>>> find_base(KernelFile file, uint64_t offset, uint64_t checksum);
   Task<Status> record_partial_write(KernelFile file, uint64_t offset,
                                     std::span<const std::byte> bytes);
@@ -182,6 +201,7 @@ class MappedPages {
   absl::btree_set<FileId> mappable_files_;
   absl::btree_set<std::pair<FileId, FileHandle>> shared_flocks_;
   ServedPages served_pages_;
+  SharedBases shared_bases_{executor_};
   WrittenPages written_pages_;
   CreditPool written_page_eviction_mutex_{1};
   std::optional<FileRange> evicted_range_;  ///< Set while an eviction is in progress.

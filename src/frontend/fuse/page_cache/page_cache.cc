@@ -96,6 +96,7 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes, bool is
   if (file.is_read_write) {
     if (cached.read_write_count++ == 0) cached.has_unrecorded_pages = cached.has_pages;
     mapped_pages_.add_file(file);
+    if (attributes.has_several_writers && !cached.has_pages) mapped_pages_.mark_shared(file.id);
   }
   if (!file.is_writable) {
     ++cached.read_only_count;

@@ -41,6 +41,18 @@ Task<MountState> PageCache::update_mount(MountUpdate update) {
   co_return state;
 }
 
+Task<Status> PageCache::prepare_for_remote_writer(FileId file) {
+  if (!mapped_pages_.is_unshared(file)) co_return {};
+  const FilePointer cached = files_.at(file);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
+  if (!attributes.has_several_writers) co_return {};
+  const Credit lock = co_await cached->lock_updates();
+  if (!mapped_pages_.is_unshared(file)) co_return {};
+  mapped_pages_.mark_shared(file);
+  if (!may_be_mapped(file)) co_return {};
+  co_return co_await mapped_pages_.drop_stale_pages({file, 0, kMaxFileSize});
+}
+
 /// Sends no request unless the file has been truncated, or a mapped page must be compared.
 Task<Status> PageCache::apply_changes(FilePointer cached, FileChanges changes) {
   const FileId file = cached->validated.id;

@@ -369,6 +369,7 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
   const uint64_t outdated_serial = cached.outdated_serial;
   const bool may_lose_size = cached.may_lose_size();
   if (cached.is_older_than(attributes)) {
+    if (attributes.has_several_writers) mapped_pages_.mark_shared(attributes.id);
     CO_RETURN_IF_ERROR(
         co_await drop_stale_pages(cached, {attributes.id, 0, kMaxFileSize}, attributes.is_damaged));
     if (cached.outdated_serial == outdated_serial) {

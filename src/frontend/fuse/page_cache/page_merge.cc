@@ -32,6 +32,11 @@ std::optional<Page> reconstruct_base(uint64_t base_checksum, PageView modified, 
   for (const PageView page : {stored, modified}) {
     if (hash_page(page) == base_checksum) return Page(page.begin(), page.end());
   }
+  Page common(modified.begin(), modified.end());
+  for (size_t index = 0; index < common.size(); ++index) {
+    if (common[index] != stored[index]) common[index] = std::byte{0};
+  }
+  if (hash_page(common) == base_checksum) return common;
   if (auto base = find_splice(base_checksum, modified, stored)) return base;
   return find_splice(base_checksum, stored, modified);
 }

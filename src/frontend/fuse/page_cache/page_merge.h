@@ -26,7 +26,8 @@ uint64_t hash_page(PageView page);
 
 /// Finds the base from its checksum alone. This succeeds if all bytes that this node changed lie on
 /// one side of all that others changed, because the base is then a prefix of one page followed by
-/// the rest of the other.
+/// the rest of the other. It also succeeds if all changed bytes were zeros, as in the rows of a new
+/// array, because the base then has zeros wherever the two pages differ.
 std::optional<Page> reconstruct_base(uint64_t base_checksum, PageView modified, PageView stored);
 
 /// Returns whether a merge may produce a value that nobody wrote. A byte that equals the base

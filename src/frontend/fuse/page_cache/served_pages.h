@@ -37,6 +37,7 @@ class ServedPages {
 
   std::optional<uint64_t> find_checksum(FileId file, uint64_t offset);
   std::optional<Page> find_contents(uint64_t checksum) const;
+  bool is_zero_checksum(uint64_t checksum) const { return checksum == zero_checksum_; }
 
   /// Returns the page-aligned ranges, ascending, of the pages that overlap `range` and that the
   /// kernel may still have.
