@@ -1,5 +1,7 @@
 #include "frontend/ipc/path_requests.h"
 
+#include <unistd.h>
+
 #include <climits>
 #include <cstring>
 
@@ -9,6 +11,10 @@
 
 namespace mayfly::ipc {
 namespace {
+
+/// A lookup may inspect the system call of its caller's id. A request through shared memory is part
+/// of no system call, and its session's id is that of the main thread, which may be in any.
+constexpr CallingProcess kCallerWithoutSystemCall{0, ::getsid};
 
 /// Returns whether the kernel must serve the call: its GETATTR also updates the mappings of a file
 /// that is being written, and such a file is opened on the main mount.
@@ -77,7 +83,8 @@ Task<Reply> serve_resolve_path(const Context& context, Request request,
   }
   const std::string path(reinterpret_cast<const char*>(buffer.data()), request.length);
   const Result<Attributes> file =
-      co_await walk_path(context, request.file, path, static_cast<ResolvePurpose>(request.flags));
+      co_await walk_path(context, request.file, path, static_cast<ResolvePurpose>(request.flags))
+          .bind_process(kCallerWithoutSystemCall);
   if ((file || file.get_code() == ENOENT) && context.kernel_files.is_catching_up())
     co_await context.kernel_files.catch_up();
   // A writer's close ends its registration before it updates this node's mappings.

@@ -296,3 +296,22 @@ def test_each_node_lists_results_through_s3_and_the_mount(store, run_attempt, tm
     assert read_object(client, "results", "b/150") == b"150\n"
     (tmp_path / "finished").touch()
     assert job.wait(timeout=120) == 0
+
+
+def test_thread_finds_a_result_while_the_main_thread_creates_an_equal_name(run_attempt, tmp_path):
+    """The main thread's `open` with O_CREAT and O_TRUNC blocks until the FIFO has a reader."""
+    os.mkfifo(tmp_path / "volume")
+    (tmp_path / "program.py").write_text(f"""
+import os, threading, time
+from pathlib import Path
+def probe_result():
+    call = Path(f"/proc/self/task/{{os.getpid()}}/syscall")
+    while hex(os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_CLOEXEC) not in call.read_text().split():
+        time.sleep(0.01)
+    Path("found").write_text(str(os.path.exists("volume")))
+    open("{tmp_path}/volume").close()
+threading.Thread(target=probe_result).start()
+open("{tmp_path}/volume", "w").close()""")
+    run_attempt("echo 1 > volume", "1")
+    run_attempt(f"MAYFLY_FAST_PATHS=always {sys.executable} -I {tmp_path}/program.py", "2")
+    assert read_words(tmp_path, "found") == ["True"]
