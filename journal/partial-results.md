@@ -30,7 +30,29 @@ The first version resolved withheld results only after a restore. A job that was
 failed for its open files although it started afresh, so such a start now dismisses them all.
 
 A result with unsynced writes had no precopy at all, and only a message named it. It is now copied once, so that it is withheld.
-A file that was never closed or synced has none: no checkpoint can rely on it, and `mkstemp` names would fail every restart.
+
+### Which open files a commit needs
+
+Every open precopy was withheld, also that of a file which the job [opened after its last commit](bugs/checkpoint-file-opened-after-commit-is-withheld.md).
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The pass after COMMAND copies no open file | Misses a commit whose passes ran but whose manifest was not written, and the passes of a warning signal |
+| Compare the copy's own pass with the commit's | A later pass replaces the copy of a file that was open at the commit, which would then not be withheld |
+| **Look for a line of the commit's passes among those since the last closed version** | Chosen. The journal keeps the lines of replaced precopies |
+
+### Results that were never synced
+
+They had no precopy, because `mkstemp` names would fail every restart. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Withhold them | Fails each restart of a program whose temporary files or logs have random names |
+| Copy them, and restore them as partial on a lookup | Each commit waits for every volume that is being written. `[ -f result ] \|\| compute`, which was right, would skip the task and fail. A listing would restore temporary files |
+| **An empty placeholder, which is named and never restored** | Chosen. The rule for continuations below then makes an append, an update or a write without `O_TRUNC` partial |
+
+Placeholders have a directory of their own, since that rule applies to every file of a directory with withheld copies.
 
 ### Telling a continuation from a replacement
 

@@ -33,7 +33,7 @@ Each row is a wrong result that the plain idea would have added.
 | The archive's directory has other jobs' files | The index has only the hashes of the checkpoint's result list |
 
 A job that has not resumed pays one test of an empty index for each lookup. A node that has joined reads the index itself.
-A result that was [never closed or synced](bugs/checkpoint-unsynced-result-is-not-reported.md) is in no list, so nothing changes for it.
+A result that was [never closed or synced](bugs/checkpoint-unsynced-result-is-not-reported.md) is not restored.
 
 ## Listings
 

@@ -369,10 +369,12 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
   const uint64_t covered_serial = latest_cut_->serial;
   for (ResultDrain& results : results_) {
     results.begin_commit(checkpoint_);
-    Result<CommittedResults> saved = co_await results.save_closed_files(is_declared_only());
+    const auto purpose = is_declared_only() ? ResultDrain::SavePurpose::kDeclaredCommit
+                                            : ResultDrain::SavePurpose::kUndeclaredCommit;
+    Result<CommittedResults> saved = co_await results.save_closed_files(purpose);
     // The loss of a node fails single files.
     if (!saved && saved.get_code() != ECANCELED)
-      saved = co_await results.save_closed_files(is_declared_only());
+      saved = co_await results.save_closed_files(purpose);
     CO_RETURN_IF_ERROR(saved);
     next.results[get_results_name(results)] = *saved;
   }

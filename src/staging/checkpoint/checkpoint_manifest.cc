@@ -142,6 +142,7 @@ std::string format_manifest(const Manifest& manifest) {
     set_path(object, "path", directory);
     const CommittedResults results = manifest.find_results(directory);
     if (results.first_pass != UINT64_MAX) object["first_pass"] = results.first_pass;
+    if (results.last_pass != 0) object["last_pass"] = results.last_pass;
     if (!results.warning.empty()) object["warning"] = results.warning;
     add_line(text, object);
   }
@@ -183,6 +184,8 @@ Result<Manifest> read_manifest(Archive& archive, const std::string& path) {
         manifest.results[get_last_component(manifest.precopy_directories.back())];
     if (object.contains("first_pass"))
       RETURN_IF_ERROR(read_integer(object, "first_pass", results.first_pass));
+    if (object.contains("last_pass"))
+      RETURN_IF_ERROR(read_integer(object, "last_pass", results.last_pass));
     if (!object.contains("warning")) return {};
     ASSIGN_OR_RETURN(results.warning, get_string(object, "warning"));
     return {};

@@ -87,6 +87,7 @@ struct CommitOperation {
 struct CommittedResults {
   uint64_t first_pass = UINT64_MAX;  ///< See `PassOptions::first_committed_pass`.
   std::string warning;               ///< Names the files that it lacks; or empty.
+  uint64_t last_pass = 0;  ///< A file that only later passes have found open was not open then.
 };
 
 struct Manifest {

@@ -1,6 +1,7 @@
 #include "staging/precopy/continued_results.h"
 
 #include "staging/archive/archive_files.h"
+#include "staging/precopy/precopy_recovery.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly::staging {
@@ -35,6 +36,13 @@ Task<Status> check_continuation(const WorkerContext& context, const Attempt& att
         [&](Archive& archive) { return archive.get_attributes(earlier_path); });
     if (earlier.get_code() == ENOENT || earlier.get_code() == ENOTDIR) continue;
     CO_RETURN_IF_ERROR(earlier);
+    if (is_placeholder_directory(get_parent_path(earlier_path)) &&
+        earlier->type == EntryType::kRegular) {
+      co_return make_error(kFileNotClosed,
+                           "the resumed job has continued the file without the earlier attempt's "
+                           "bytes, which no fsync had followed; delete {:?} to accept that",
+                           earlier_path);
+    }
     if (!lacks_earlier_bytes(source, *earlier)) continue;
     co_return make_error(kFileNotClosed,
                          "the resumed job has continued the file without the earlier attempt's "

@@ -67,7 +67,7 @@ class IndexBuilder {
  private:
   Status add_line(const ReportLine& line) {
     const std::optional<std::string> withheld_path = find_withheld_path(stage_out_, line);
-    if (line.record.type != EntryType::kRegular ||
+    if (line.record.type != EntryType::kRegular || is_unsaved_result(line) ||
         (!withheld_path && find_unpublished_path(line.record.path)) ||
         !is_own_directory(line.archive_directory))
       return {};

@@ -27,6 +27,9 @@ Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(c
 /// of its last closed version.
 std::string get_open_entry_name(const std::string& name) { return name + '/'; }
 
+/// The `Precopy::store_version` of a placeholder. See `PrecopyRecord::is_placeholder`.
+constexpr uint64_t kPlaceholderVersion = UINT64_MAX - 1;
+
 bool has_interrupted_writer(const Attributes& source) {
   return source.has_lost_writer || source.interruption != WriteInterruption::kNone;
 }
@@ -223,6 +226,10 @@ class Precopier final : public Copier {
                              !update.uses_open_entry});
       records.back().is_first_version =
           job_.transfer.has_committed_precopies && !table_.has_entry(update.source.id, update.name);
+      records.back().depends_on_commit =
+          update.uses_open_entry &&
+          !job_.transfer.allows_unclosed(join_path(batch.directory_path, update.name));
+      records.back().is_placeholder = update.copy.store_version == kPlaceholderVersion;
     }
     co_await mark_kept_results(batch, records);
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
@@ -326,7 +333,11 @@ class Precopier final : public Copier {
       co_return co_await skip_removed_file(batch, entry.name);
     }
     CO_RETURN_IF_ERROR(source);
-    if (source->sync_count == 0) co_return skipped;
+    if (source->sync_count == 0) {
+      if (source->size != 0)
+        CO_RETURN_IF_ERROR(co_await save_unsynced_writes(batch, entry, *source, false));
+      co_return skipped;
+    }
     if (source->is_damaged) co_return Error{kFileNotClosed};
     if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
       co_return Error{kFileNotClosed, "the file's writer died before its first write"};
@@ -334,7 +345,7 @@ class Precopier final : public Copier {
     if (!source->has_closed_prefix() || has_interrupted_writer(*source)) {
       const Result<FileRecord> record = co_await copy_contents(batch, entry, *source, false);
       if (record.get_code() == kFileNotClosed && source->has_unclosed_writes)
-        CO_RETURN_IF_ERROR(co_await copy_unsynced_contents(batch, entry, *source));
+        CO_RETURN_IF_ERROR(co_await save_unsynced_writes(batch, entry, *source, true));
       co_return record;
     }
     Attributes closed = *source;
@@ -343,8 +354,11 @@ class Precopier final : public Copier {
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await copy_contents(batch, entry, closed, true));
     if (!source->has_unsynced_writes) {
       const Result<FileRecord> synced = co_await copy_contents(batch, entry, *source, false);
-      CO_RETURN_IF_ERROR(ignore_error(synced ? Status() : synced.get_error(), kFileNotClosed));
+      if (synced) co_return record;
+      CO_RETURN_IF_ERROR(ignore_error(synced.get_error(), kFileNotClosed));
     }
+    CO_RETURN_IF_ERROR(co_await save_unsynced_writes(batch, entry, *source, false,
+                                                     record.method == CopyMethod::kCopied));
     co_return record;
   }
 
@@ -387,22 +401,37 @@ class Precopier final : public Copier {
     co_return copy->make_record(CopyMethod::kCopied);
   }
 
-  /// A resumed job can only fail for a result that has a precopy. Since no version identifies these
-  /// contents, they are copied once.
-  Task<Status> copy_unsynced_contents(const BatchWork& batch, const ListedEntry& entry,
-                                      Attributes source) {
-    if (table_.mark_found(source.id, batch, get_open_entry_name(entry.name)) != nullptr)
+  /// A resumed job knows only of the results that have a precopy. Since no version identifies these
+  /// contents, they are saved once after each closed version. Unless `needs_contents` is set or an
+  /// earlier precopy has open contents, that is a placeholder, which delays no commit.
+  Task<Status> save_unsynced_writes(const BatchWork& batch, const ListedEntry& entry,
+                                    Attributes source, bool needs_contents,
+                                    bool has_new_closed_version = false) {
+    const PrecopyTable::Entry* closed = table_.mark_found(source.id, batch, entry.name);
+    const uint64_t closed_pass = closed != nullptr ? closed->copy_pass : 0;
+    const PrecopyTable::Entry* old =
+        table_.mark_found(source.id, batch, get_open_entry_name(entry.name));
+    const bool had_contents = old != nullptr && old->precopy.store_version != kPlaceholderVersion;
+    if (old != nullptr && old->copy_pass >= closed_pass && !has_new_closed_version &&
+        (had_contents || !needs_contents))
       co_return {};
+    const uint64_t old_id = old != nullptr ? old->precopy.id : 0;
+    const bool is_placeholder = !needs_contents && !had_contents;
+    if (is_placeholder && !job_.transfer.has_committed_precopies) co_return {};
+    if (is_placeholder) source.size = 0;
+    source.has_unclosed_writes = true;
     CO_RETURN_IF_ERROR(table_.reserve_entries());
     const uint64_t id = make_precopy_id(source.id, environment_.executor.get_random());
     source.version = UINT64_MAX;
-    const Result<VerifiedCopy> copy =
+    Result<VerifiedCopy> copy =
         co_await writer_.write_copy(source, get_path(batch.precopy_location, id));
     if (!copy) {
       co_await unlink_precopy(batch.precopy_location, id);
       co_return ignore_error(copy.get_error(), ESTALE);
     }
-    updates_.push_back({source, entry.name, *copy, {{id, *copy, batch.directory_path}}, 0, true});
+    if (is_placeholder) copy->store_version = kPlaceholderVersion;
+    updates_.push_back(
+        {source, entry.name, *copy, {{id, *copy, batch.directory_path}}, old_id, true});
     co_return {};
   }
 

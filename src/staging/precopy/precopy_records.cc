@@ -84,6 +84,8 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   record.keeps_replaced_file = object.value("appended", Json()) == true;
   record.was_name_free = object.value("name_free", Json()) == true;
   record.is_first_version = object.value("first_version", Json()) == true;
+  record.depends_on_commit = object.value("depends_on_commit", Json()) == true;
+  record.is_placeholder = object.value("placeholder", Json()) == true;
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
@@ -226,6 +228,8 @@ std::string format_record(const PrecopyRecord& record) {
   if (record.keeps_replaced_file) object["appended"] = true;
   if (record.was_name_free) object["name_free"] = true;
   if (record.is_first_version) object["first_version"] = true;
+  if (record.depends_on_commit) object["depends_on_commit"] = true;
+  if (record.is_placeholder) object["placeholder"] = true;
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;

@@ -76,6 +76,11 @@ struct PrecopyRecord {
   bool is_first_version =
       false;  ///< With a checkpoint: it replaces no precopy of this file and name.
   uint64_t writer_id = 0;
+  /// It is open or unconfirmed, and is withheld only if the file was so at the last commit.
+  bool depends_on_commit = false;
+  bool is_placeholder = false;  ///< It is empty, and stands for writes that were never synced.
+
+  bool is_partial() const { return is_open || is_unconfirmed; }
 };
 
 /// The results that had been closed or synced before a commit, and could not be saved with it.

@@ -28,9 +28,12 @@
 namespace mayfly::staging {
 namespace {
 
-/// For a file that the job has closed, renamed or removed after its precopy.
+/// For a file that the job has opened after its last commit, or has closed, renamed or removed
+/// after its precopy.
 constexpr std::string_view kOpenFileWarning =
     "not published: the file was still open or mapped, and may be incomplete";
+
+constexpr std::string_view kPlaceholderDirectorySuffix = "unsaved";
 
 constexpr std::string_view kLaterFileWarning =
     "the file replaces one that was written after its precopy";
@@ -103,9 +106,10 @@ class PrecopyRecovery {
     const std::string base = get_parent_path(directory_);
     ASSIGN_OR_RETURN(const JobRecord job, read_job_record(archive_, directory_));
     archive_directory_ = join_path(base, job.archive_directory);
-    superseded_directory_ =
-        fmt::format("{}/{}/{}unpublished", archive_directory_, kPartialDirectoryName,
-                    get_hidden_name_prefix(directory_).substr(1));
+    const std::string prefix = fmt::format("{}/{}/{}", archive_directory_, kPartialDirectoryName,
+                                           get_hidden_name_prefix(directory_).substr(1));
+    superseded_directory_ = prefix + "unpublished";
+    placeholder_directory_ = fmt::format("{}{}", prefix, kPlaceholderDirectorySuffix);
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
     store_path_ = job.store_path;
     if (!store_path_.empty()) {
@@ -231,6 +235,7 @@ class PrecopyRecovery {
     ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
     ASSIGN_OR_RETURN(const auto retained, find_retained_precopies(archive_, directory_));
     first_committed_pass_ = retained.first_committed_pass;
+    last_committed_pass_ = retained.last_committed_pass;
     ASSIGN_OR_RETURN(const auto retentions, read_retention_records(archive_, directory_));
     for (const RetentionRecord& retention : retentions) retired_ids_.insert(retention.id);
     ASSIGN_OR_RETURN(takeovers_, read_takeover_records(archive_, directory_));
@@ -238,7 +243,9 @@ class PrecopyRecovery {
     std::erase_if(takeovers_,
                   [this](const auto& item) { return item.last_pass >= first_committed_pass_; });
     std::erase_if(records_, [&](const auto& record) {
-      return retained.obsolete_ids.contains(record.id) || is_taken_over(record);
+      return retained.obsolete_ids.contains(record.id) || is_taken_over(record) ||
+             (record.is_placeholder &&
+              (record.pass > last_committed_pass_ || retired_ids_.contains(record.id)));
     });
     std::ranges::sort(records_, std::greater(), [](const PrecopyRecord& record) {
       return std::pair(record.id, record.pass);
@@ -518,12 +525,23 @@ class PrecopyRecovery {
                    const std::optional<std::string>& suffix = std::nullopt) const {
     const std::string kept_path =
         get_superseded_path(path) + suffix.value_or(get_file_suffix(path));
-    RETURN_IF_ERROR(create_root_directory(archive_, superseded_directory_, S_IRWXU));
-    RETURN_IF_ERROR(create_ancestors(archive_, kept_path));
-    RETURN_IF_ERROR(archive_.rename_file(hidden_path, kept_path));
+    RETURN_IF_ERROR(move_precopy(hidden_path, superseded_directory_, kept_path));
     print_recovery_line(options_, fmt::format("the precopy of {:?} is kept as {:?}, because {}",
                                               path, kept_path, cause));
+    return {};
+  }
+
+  /// `kept_path` lies below the private `directory`.
+  Status move_precopy(const std::string& hidden_path, const std::string& directory,
+                      const std::string& kept_path) const {
+    RETURN_IF_ERROR(create_root_directory(archive_, directory, S_IRWXU));
+    RETURN_IF_ERROR(create_ancestors(archive_, kept_path));
+    RETURN_IF_ERROR(archive_.rename_file(hidden_path, kept_path));
     return archive_.sync_directory(get_parent_path(kept_path), {});
+  }
+
+  std::string get_placeholder_path(const std::string& path) const {
+    return join_path(placeholder_directory_, strip_directory(path, archive_directory_));
   }
 
   /// Adds the path of `candidates` to `completed_paths_` if an unconfirmed precopy has displaced
@@ -652,6 +670,12 @@ class PrecopyRecovery {
                                     bool has_similar_path, std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
+    if (record.is_placeholder) {
+      if (!precopy_path.empty() && !directory_paths_.contains(path))
+        RETURN_IF_ERROR(
+            move_precopy(precopy_path, placeholder_directory_, get_placeholder_path(path)));
+      return Outcome::kMissing;
+    }
     if (!precopy_path.empty() && candidate.location->status.get_code() == ENOTDIR &&
         is_restored(path)) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a file has the name of its directory"));
@@ -718,9 +742,9 @@ class PrecopyRecovery {
     bool has_partial_copy = false;
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
-      const bool is_partial = record.is_open || record.is_unconfirmed;
+      const bool is_partial = record.is_partial();
       if (is_partial && has_partial_copy) continue;  // It would replace that later copy.
-      if (is_partial) {
+      if (is_partial && !record.is_placeholder) {
         const Result<std::string> precopy_path = find_precopy(candidate);
         has_partial_copy = precopy_path && !precopy_path->empty();
       }
@@ -760,14 +784,30 @@ class PrecopyRecovery {
     });
   }
 
+  /// Returns whether the first of `candidates` must be withheld: its path has had partial contents
+  /// since a pass of the last commit.
+  bool is_needed_by_commit(std::span<const Candidate> candidates) const {
+    for (const Candidate& candidate : candidates) {
+      const PrecopyRecord& record = *candidate.record;
+      if (candidate.get_key() != candidates.front().get_key() || !record.is_partial()) break;
+      if (!record.depends_on_commit || record.pass <= last_committed_pass_ ||
+          is_bug_planted("restart_withholds_later_files"))
+        return true;
+    }
+    return false;
+  }
+
   /// Returns the records of the precopies of open files that have been set aside. The program may
   /// have closed such a file, so the report must not omit it.
   Result<std::vector<FileRecord>> list_open_files(std::span<const Candidate> candidates) const {
     std::vector<FileRecord> records;
-    for (const auto& [location, record] : candidates) {
-      if (!record->is_open && !record->is_unconfirmed) continue;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const auto& [location, record] = candidates[index];
+      if (!record->is_partial()) continue;
       const std::string path = join_path(location->final_path, record->name);
-      const std::string kept_path = get_superseded_path(path) + get_file_suffix(path);
+      const std::string kept_path = record->is_placeholder
+                                        ? get_placeholder_path(path)
+                                        : get_superseded_path(path) + get_file_suffix(path);
       ASSIGN_OR_RETURN(const auto kept, find_entry(archive_, kept_path));
       if (!kept) continue;
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(kept_path, *kept, *record));
@@ -775,14 +815,18 @@ class PrecopyRecovery {
       if (!is_equal || (!records.empty() && records.back().path == relative_path)) continue;
       const Result<ArchiveAttributes> existing = archive_.get_attributes(path);
       const bool is_outdated = (record->is_open && retired_ids_.contains(record->id)) ||
+                               !is_needed_by_commit(candidates.subspan(index)) ||
                                (existing && may_be_own_file(*record, *existing) &&
                                 !is_earlier_version(candidates, *location, *record, *existing));
-      records.push_back(
-          {.path = std::move(relative_path),
-           .size = record->attributes.size,
-           .checksum = record->checksum,
-           .sha256 = record->sha256,
-           .warning = std::string(is_outdated ? kOpenFileWarning : kWithheldResultWarning)});
+      if (is_outdated && record->is_placeholder) continue;
+      const std::string_view warning = record->is_placeholder ? kUnsavedResultWarning
+                                       : is_outdated          ? kOpenFileWarning
+                                                              : kWithheldResultWarning;
+      records.push_back({.path = std::move(relative_path),
+                         .size = record->attributes.size,
+                         .checksum = record->checksum,
+                         .sha256 = record->sha256,
+                         .warning = std::string(warning)});
     }
     return records;
   }
@@ -797,6 +841,7 @@ class PrecopyRecovery {
   Status rename_status_;
   std::string archive_directory_;
   std::string superseded_directory_;
+  std::string placeholder_directory_;
   std::string store_path_;                     ///< See `JobRecord`.
   std::vector<ControlLink> checkpoint_links_;  ///< Empty without `store_path_`.
   std::vector<PrecopyRecord> records_;
@@ -804,6 +849,7 @@ class PrecopyRecovery {
   std::set<uint64_t> retired_ids_;  ///< The job has closed, renamed or removed their files since.
   std::vector<ModeRecord> original_modes_;      ///< Those that earlier recoveries have changed.
   uint64_t first_committed_pass_ = UINT64_MAX;  ///< See `RetainedPrecopies`.
+  uint64_t last_committed_pass_ = UINT64_MAX;
   uint64_t last_completed_pass_ = UINT64_MAX;
   ClaimedPaths completed_paths_;               ///< See `check_completed_precopy`.
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
@@ -817,6 +863,13 @@ class PrecopyRecovery {
 };
 
 }  // namespace
+
+bool is_placeholder_directory(std::string_view directory) {
+  const std::vector<std::string> names = split_path(directory);
+  return std::ranges::adjacent_find(names, [](const std::string& parent, const std::string& name) {
+           return parent == kPartialDirectoryName && name.ends_with(kPlaceholderDirectorySuffix);
+         }) != names.end();
+}
 
 std::optional<std::string> find_unpublished_path(std::string_view path) {
   const std::string prefix = fmt::format("{}/", kPartialDirectoryName);

@@ -13,6 +13,13 @@ namespace mayfly::staging {
 inline constexpr std::string_view kWithheldResultWarning =
     "not published: the file may be incomplete, or closed while another process had it open";
 
+/// Likewise for a placeholder (see `PrecopyRecord::is_placeholder`).
+inline constexpr std::string_view kUnsavedResultWarning =
+    "not saved: the file had writes at the last commit that no close or fsync had followed";
+
+/// Returns whether a recovery keeps placeholders in the archive's `directory`, or in an ancestor.
+bool is_placeholder_directory(std::string_view directory);
+
 /// Returns the path that a precopy which is set aside as `path` would have had, or nothing for any
 /// other file. Both are relative to ARCHIVE_DIR.
 std::optional<std::string> find_unpublished_path(std::string_view path);

@@ -358,17 +358,22 @@ void PrecopyTable::retire_obsolete_entries(const SweepPrecopies& request) {
   });
 }
 
-Task<Status> PrecopyTable::retire_missing_entries(RetireMissingPrecopies request) {
+Task<Result<bool>> PrecopyTable::retire_missing_entries(RetireMissingPrecopies request) {
   const Job& job = request.sweep.job;
   // A later pass may be about to use an entry.
   if (job.pass.number != pass_.number) co_return Error{ECANCELED};
   const auto is_missing = [&](uint64_t saving_pass, uint64_t copy_pass) {
     return std::max(saving_pass, copy_pass) < request.first_pass;
   };
+  bool has_kept_entry = false;
   absl::erase_if(entries_, [&](const auto& item) {
     if (!is_missing(item.second.saving_pass, item.second.copy_pass) ||
         may_await_successor(item, request.sweep))
       return false;
+    if (request.keeps_existing_files && !environment_.peek_inode(item.first.first).is_deleted) {
+      has_kept_entry = true;
+      return false;
+    }
     retain_precopy(item, job);
     return true;
   });
@@ -377,10 +382,11 @@ Task<Status> PrecopyTable::retire_missing_entries(RetireMissingPrecopies request
     if (precopy.record.id != 0 && is_missing(precopy.record.saving_pass, precopy.copy_pass))
       lines += format_record(RetentionRecord{precopy.record.id, request.first_pass - 1});
   }
-  if (lines.empty()) co_return {};
+  if (lines.empty()) co_return has_kept_entry;
   const Attempt attempt(environment_, job, Lineage(1));
-  co_return co_await retention_journal_.append_lines(attempt, environment_.executor,
-                                                     std::move(lines));
+  CO_RETURN_IF_ERROR(
+      co_await retention_journal_.append_lines(attempt, environment_.executor, std::move(lines)));
+  co_return has_kept_entry;
 }
 
 /// Returns whether `precopy` belongs to the last confirmed pass, or to one that may still become
@@ -484,18 +490,22 @@ void PrecopyTables::sweep_all_nodes(const Job& job, const Totals& totals) {
     environment_.endpoint.send(node, request);
 }
 
-Task<> PrecopyTables::retire_on_all_nodes(const Job& job, const Totals& totals,
-                                          uint64_t first_pass) {
+Task<bool> PrecopyTables::retire_on_all_nodes(const Job& job, const Totals& totals,
+                                              uint64_t first_pass, bool keeps_existing_files) {
   constexpr Duration kTimeout = 5s;
-  if (totals.unlisted_directory_count != 0) co_return;
-  const RetireMissingPrecopies request{make_sweep(job, totals), first_pass};
+  if (totals.unlisted_directory_count != 0) co_return false;
+  const RetireMissingPrecopies request{make_sweep(job, totals), first_pass, keeps_existing_files};
+  bool has_kept_entry = false;
   const std::vector<NodeId> nodes = get_participants(environment_);
   const CallOptions options{.deadline = environment_.executor.get_time() + kTimeout};
   std::ignore =
       co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
-        std::ignore = co_await environment_.endpoint.call(nodes[index], request, options);
+        const Result<bool> reply =
+            co_await environment_.endpoint.call(nodes[index], request, options);
+        has_kept_entry |= reply && *reply;
         co_return {};
       });
+  co_return has_kept_entry;
 }
 
 }  // namespace mayfly::staging

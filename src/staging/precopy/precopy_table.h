@@ -56,10 +56,11 @@ struct SweepPrecopies {
 struct RetireMissingPrecopies {
   static constexpr std::string_view kName = "staging.RetireMissingPrecopies";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = Empty;
+  using Reply = bool;  ///< Whether `keeps_existing_files` has kept a precopy.
 
   SweepPrecopies sweep;
   uint64_t first_pass = 0;
+  bool keeps_existing_files = false;  ///< Those passes may all have missed a renamed file.
 };
 
 /// The precopies of one stage-out that this node has made. If the node dies, its files are copied
@@ -150,7 +151,7 @@ class PrecopyTable {
   /// Unlinks the precopies of deleted files, and of those that several passes have not found,
   /// unless the pass has failed to save what may have replaced them, or a commit needs them.
   Task<> sweep_entries(SweepPrecopies request);
-  Task<Status> retire_missing_entries(RetireMissingPrecopies request);
+  Task<Result<bool>> retire_missing_entries(RetireMissingPrecopies request);
 
  private:
   struct DirectoryEntry {
@@ -232,8 +233,9 @@ class PrecopyTables {
   void sweep_all_nodes(const Job& job, const Totals& totals);
 
   /// Likewise for `RetireMissingPrecopies`, and awaits the replies. A node that fails it is like
-  /// one that has died: its precopies stay until later passes.
-  Task<> retire_on_all_nodes(const Job& job, const Totals& totals, uint64_t first_pass);
+  /// one that has died: its precopies stay until later passes. Returns whether any reply is true.
+  Task<bool> retire_on_all_nodes(const Job& job, const Totals& totals, uint64_t first_pass,
+                                 bool keeps_existing_files);
 
  private:
   const StagingEnvironment& environment_;

@@ -1,6 +1,6 @@
 #include "staging/precopy/recreated_results.h"
 
-#include <set>
+#include <climits>
 
 #include "base/task_group.h"
 #include "fs/api/file_origin.h"
@@ -13,22 +13,35 @@
 namespace mayfly::staging {
 namespace {
 
-/// Each poll carries the paths. The results beyond this limit are not watched.
-constexpr size_t kMaxWatchedPathBytes = 256 * kKiB;
+constexpr size_t kMaxMessagePathBytes = 256 * kKiB;
+constexpr size_t kMaxDismissalCountPerCall = 64;
 constexpr Duration kPollTimeout = 5s;
 
 struct WatchCreations {
   static constexpr std::string_view kName = "staging.WatchCreations";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = std::vector<std::string>;  ///< Those of `paths` that the receiver has created.
+  /// The watched paths that the receiver has created, in order, from `first_created_index` on.
+  using Reply = std::vector<std::string>;
 
-  std::vector<std::string> paths;
+  std::vector<std::string> added_paths;
+  uint64_t first_created_index = 0;
 };
+
+/// Returns as many of `paths` from `first_index` on as one message takes.
+std::vector<std::string> select_message_paths(const std::vector<std::string>& paths,
+                                              size_t first_index) {
+  std::vector<std::string> selected;
+  for (size_t index = first_index, byte_count = 0;
+       index < paths.size() && byte_count < kMaxMessagePathBytes; ++index)
+    byte_count += selected.emplace_back(paths[index]).size();
+  return selected;
+}
 
 class RecreationWatcher final : public ForwardingFileSystem {
  public:
-  RecreationWatcher(FileSystem& target, Endpoint& endpoint) : ForwardingFileSystem(target) {
-    endpoint.handle_calls<WatchCreations>(
+  RecreationWatcher(FileSystem& target, const StagingEnvironment& environment)
+      : ForwardingFileSystem(target), environment_(environment) {
+    environment.endpoint.handle_calls<WatchCreations>(
         [this](CallContext&, WatchCreations request) { return watch_paths(std::move(request)); });
   }
 
@@ -62,18 +75,29 @@ class RecreationWatcher final : public ForwardingFileSystem {
   }
 
   Task<Result<WatchCreations::Reply>> watch_paths(WatchCreations request) {
-    WatchCreations::Reply reply;
-    for (const std::string& path : request.paths) {
+    for (const std::string& path : request.added_paths)
       watched_paths_[get_last_component(path)].insert(path);
-      if (created_paths_.contains(path)) reply.push_back(path);
-    }
-    co_return reply;
+    co_return select_message_paths(created_paths_, request.first_created_index);
   }
 
+  /// Returns the path of `name` according to the node's cache, which may be outdated.
+  std::optional<std::string> peek_path(EntryName name) const {
+    std::string path = "/" + name.name;
+    while (name.directory != kRootDirectory) {
+      std::optional<EntryName> parent = environment_.peek_name(name.directory);
+      if (!parent || path.size() > PATH_MAX) return std::nullopt;
+      name = *std::move(parent);
+      path = fmt::format("/{}{}", name.name, path);
+    }
+    return path;
+  }
+
+  /// It restores no earlier directory.
   Task<bool> has_directory(std::string path, FileId expected) {
     FileId directory = kRootDirectory;
     for (const std::string& name : split_path(path)) {
-      const Result<Attributes> entry = co_await get_target().look_up_for_opening(directory, name);
+      const Result<Attributes> entry =
+          co_await environment_.file_system.look_up_for_opening(directory, name);
       if (!entry) co_return false;
       directory = entry->id;
     }
@@ -82,55 +106,75 @@ class RecreationWatcher final : public ForwardingFileSystem {
 
   Task<Result<OpenedFile>> open_and_record(EntryName name, Task<Result<OpenedFile>> open) {
     CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await std::move(open));
-    // An insertion invalidates no iterator of these containers.
-    for (const std::string& path : watched_paths_.at(name.name)) {
-      if (created_paths_.contains(path) ||
-          !co_await has_directory(get_parent_path(path), name.directory))
-        continue;
-      created_paths_.insert(path);
+    std::set<std::string>& paths = watched_paths_.at(name.name);
+    if (const std::optional<std::string> path = peek_path(name);
+        path && co_await has_directory(get_parent_path(*path), name.directory)) {
+      if (paths.erase(*path) != 0) created_paths_.push_back(*path);
+      co_return opened;
+    }
+    for (const std::string& path : std::vector(paths.begin(), paths.end())) {
+      if (!co_await has_directory(get_parent_path(path), name.directory)) continue;
+      if (paths.erase(path) != 0) created_paths_.push_back(path);
       break;
     }
     co_return opened;
   }
 
-  std::map<std::string, std::set<std::string>> watched_paths_;  ///< By last component.
-  std::set<std::string> created_paths_;
+  const StagingEnvironment& environment_;
+  /// By last component. A path leaves its set once it is created, and no set is removed.
+  std::map<std::string, std::set<std::string>> watched_paths_;
+  std::vector<std::string> created_paths_;
   std::map<FileId, EntryName> restored_names_;  ///< Those with a watched last component.
 };
 
-Task<std::set<std::string>> list_created_paths(const StagingEnvironment& environment,
-                                               WatchCreations request) {
-  const std::vector<NodeId> nodes = get_participants(environment);
-  const CallOptions options{.deadline = environment.executor.get_time() + kPollTimeout};
-  std::set<std::string> paths;
-  const auto poll_node = [&](size_t index) -> Task<Status> {
-    const auto reply = co_await environment.endpoint.call(nodes[index], request, options);
-    if (reply) paths.insert(reply->begin(), reply->end());
-    co_return {};
-  };
-  std::ignore = co_await run_concurrently(nodes.size(), 64, poll_node);
-  co_return paths;
-}
-
 }  // namespace
 
-std::unique_ptr<FileSystem> create_recreation_watcher(FileSystem& target, Endpoint& endpoint) {
-  return std::make_unique<RecreationWatcher>(target, endpoint);
+std::unique_ptr<FileSystem> create_recreation_watcher(FileSystem& target,
+                                                      const StagingEnvironment& environment) {
+  return std::make_unique<RecreationWatcher>(target, environment);
 }
 
 auto RecreatedResults::read_copy_paths() const -> Result<CopyPaths> {
   const Transfer& checkpoint =
       *std::ranges::find_if(context_.plan.transfers, &Transfer::is_checkpoint);
   CopyPaths copy_paths;
-  size_t byte_count = 0;
   RETURN_IF_ERROR(read_result_list(checkpoint.precopy_directory, [&](const ReportLine& line) {
     const std::optional<std::string> path = find_withheld_path(stage_out_, line);
-    if (!path) return;
-    const std::string store_path = join_path(stage_out_.store_path, *path);
-    byte_count += store_path.size();
-    if (byte_count <= kMaxWatchedPathBytes) copy_paths[store_path].push_back(get_file_path(line));
+    if (path) copy_paths[join_path(stage_out_.store_path, *path)].push_back(get_file_path(line));
   }));
   return copy_paths;
+}
+
+Task<Status> RecreatedResults::poll_node(NodeId node) {
+  const StagingEnvironment& environment = context_.environment;
+  NodeProgress& progress = node_progress_[node];
+  const LeaseId lease = environment.membership.get_view().get_lease_id(node);
+  if (progress.lease != lease) progress = {lease};  // The node may have restarted.
+  while (true) {
+    const WatchCreations request{select_message_paths(watched_paths_, progress.sent_path_count),
+                                 progress.received_path_count};
+    const Result<WatchCreations::Reply> reply = co_await environment.endpoint.call(
+        node, request, {.deadline = environment.executor.get_time() + kPollTimeout});
+    if (!reply) co_return {};
+    progress.sent_path_count += request.added_paths.size();
+    progress.received_path_count += reply->size();
+    for (const std::string& path : *reply) {
+      if (copy_paths_->contains(path)) created_paths_.insert(path);
+    }
+    if (reply->empty() && progress.sent_path_count == watched_paths_.size()) co_return {};
+  }
+}
+
+Status RecreatedResults::dismiss_created_results(Archive& archive) {
+  for (size_t count = 0; count < kMaxDismissalCountPerCall && !created_paths_.empty(); ++count) {
+    const std::string& store_path = *created_paths_.begin();
+    const std::string path = strip_directory(store_path, stage_out_.store_path);
+    for (const std::string& copy_path : copy_paths_->at(store_path))
+      RETURN_IF_ERROR(dismiss_withheld_result(archive, stage_out_, path, copy_path));
+    copy_paths_->erase(store_path);
+    created_paths_.erase(created_paths_.begin());
+  }
+  return {};
 }
 
 Task<> RecreatedResults::poll_nodes(ArchiveCaller call_archive) {
@@ -138,26 +182,19 @@ Task<> RecreatedResults::poll_nodes(ArchiveCaller call_archive) {
   if (!copy_paths_) {
     std::ignore = co_await call_archive([this](Archive&) -> Status {
       ASSIGN_OR_RETURN(copy_paths_, read_copy_paths());
+      for (const auto& [path, copies] : *copy_paths_) watched_paths_.push_back(path);
       return {};
     });
   }
-  WatchCreations request;
-  for (const auto& [path, copies] : copy_paths_.value_or(CopyPaths()))
-    request.paths.push_back(path);
-  std::set<std::string> created_paths;
-  if (!request.paths.empty())
-    created_paths = co_await list_created_paths(context_.environment, std::move(request));
+  if (copy_paths_ && !copy_paths_->empty()) {
+    const std::vector<NodeId> nodes = get_participants(context_.environment);
+    std::ignore = co_await run_concurrently(nodes.size(), 64,
+                                            [&](size_t index) { return poll_node(nodes[index]); });
+  }
   has_polled_ = true;
-  if (created_paths.empty()) co_return;
-  std::ignore = co_await call_archive([&](Archive& archive) -> Status {
-    for (const std::string& store_path : created_paths) {
-      const std::string path = strip_directory(store_path, stage_out_.store_path);
-      for (const std::string& copy_path : (*copy_paths_)[store_path])
-        RETURN_IF_ERROR(dismiss_withheld_result(archive, stage_out_, path, copy_path));
-      copy_paths_->erase(store_path);
-    }
-    return {};
-  });
+  for (Status status; status && !created_paths_.empty();)
+    status =
+        co_await call_archive(std::bind_front(&RecreatedResults::dismiss_created_results, this));
 }
 
 }  // namespace mayfly::staging

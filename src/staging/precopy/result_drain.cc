@@ -109,17 +109,24 @@ Task<Status> ResultDrain::run_passes() {
   }
 }
 
-Task<Result<CommittedResults>> ResultDrain::save_closed_files(bool are_renames_delayed) {
+Task<Result<CommittedResults>> ResultDrain::save_closed_files(SavePurpose purpose) {
   const uint64_t first_pass = last_pass_ + 1;
+  const bool is_undeclared = purpose == SavePurpose::kUndeclaredCommit;
   bool had_open_files = false;
+  Retirement retirement;
   for (size_t pass_count = 1;; ++pass_count) {
-    const bool retires_missing_files = are_renames_delayed && pass_count >= kMinSavingPassCount &&
+    const bool retires_missing_files = purpose != SavePurpose::kBacklog &&
+                                       pass_count >= kMinSavingPassCount &&
                                        !is_bug_planted("commit_keeps_moved_results");
-    CO_ASSIGN_OR_RETURN(
-        const Totals totals,
-        co_await run_pass(true, retires_missing_files ? std::max(first_pass, first_pass_ + 1) : 0));
+    retirement.first_pass = std::max(first_pass, first_pass_ + 1);
+    retirement.may_have_missed_files = is_undeclared && pass_count < kMaxMissedPassCount;
+    if (pass_count == 1 || !is_undeclared)
+      retirement.writer_ids = list_writer_ids(context_.environment);
+    CO_ASSIGN_OR_RETURN(const Totals totals,
+                        co_await run_pass(true, retires_missing_files ? &retirement : nullptr));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
-    if ((pass_count >= kMinSavingPassCount && totals.open_file_count == 0 && !had_open_files) ||
+    if ((pass_count >= kMinSavingPassCount && totals.open_file_count == 0 && !had_open_files &&
+         !retirement.needs_another_pass) ||
         pass_count == kMaxSavingPassCount) {
       // Only this pass may have saved a file that the commit needs.
       if (had_open_files && unconfirmed_pass_ != 0) {
@@ -129,7 +136,8 @@ Task<Result<CommittedResults>> ResultDrain::save_closed_files(bool are_renames_d
       CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
       co_return CommittedResults{
           std::max(first_pass, first_pass_ + 1),
-          unsaved.file_count == 0 ? "" : unsaved.format_warning(transfer_.archive_directory)};
+          unsaved.file_count == 0 ? "" : unsaved.format_warning(transfer_.archive_directory),
+          last_pass_};
     }
     had_open_files = totals.open_file_count != 0;
     co_await sleep_for(kOpenFileDelay);
@@ -171,7 +179,7 @@ Task<> ResultDrain::poll_recreated_results() {
   return recreated_results_.poll_nodes(std::bind_front(&ResultDrain::call_archive, this));
 }
 
-Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, uint64_t first_saving_pass) {
+Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, Retirement* retirement) {
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
   co_await poll_recreated_results();
@@ -211,31 +219,36 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, uint64_t fi
     unconfirmed_pass_ = has_unconfirmed_entries_ || totals->copied_file_count != 0 ? last_pass_ : 0;
     if (unconfirmed_pass_ == 0) confirmed_pass_ = last_pass_;
   }
-  if (first_saving_pass != 0 && totals && !totals->first_failure) {
-    co_await context_.worker.get_context().precopies.retire_on_all_nodes(
-        make_pass_job(request), *totals, first_saving_pass);
-    if (totals->failure_count == 0 && writer_ids == list_writer_ids(context_.environment))
-      CO_RETURN_IF_ERROR(
-          co_await retire_evicted_writers({last_pass_, first_saving_pass - 1, writer_ids}));
-  }
+  if (retirement != nullptr && totals && !totals->first_failure)
+    CO_RETURN_IF_ERROR(co_await retire_missing_precopies(request, *totals, *retirement));
   // Only the other passes fail for all files whose last closed version they cannot save.
   if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
     co_await track_takeover(writer_ids, *totals);
   co_return totals;
 }
 
-/// The pass `record.first_pass` has missed no result of the next commit, which therefore needs no
-/// precopy of an evicted node. `record.last_pass` precedes that commit's passes, so that the record
-/// applies from that commit on.
-Task<Status> ResultDrain::retire_evicted_writers(TakeoverRecord record) {
-  if (context_.environment.membership.get_view().get_eviction_count() == 0 ||
-      record.writer_ids == committed_writer_ids_ ||
+/// Follows the pass `request`. If the passes have missed no result of the next commit, that needs
+/// no precopy of an evicted node either. The `last_pass` of their record precedes the commit's
+/// passes, so that it applies from that commit on.
+Task<Status> ResultDrain::retire_missing_precopies(const OpenJob& request, const Totals& totals,
+                                                   Retirement& retirement) {
+  retirement.needs_another_pass =
+      co_await context_.worker.get_context().precopies.retire_on_all_nodes(
+          make_pass_job(request), totals, retirement.first_pass, retirement.may_have_missed_files);
+  if (totals.failure_count != 0 || retirement.writer_ids != list_writer_ids(context_.environment) ||
+      context_.environment.membership.get_view().get_eviction_count() == 0 ||
+      retirement.writer_ids == committed_writer_ids_ ||
       is_bug_planted("commit_keeps_evicted_precopies"))
     co_return {};
+  if (retirement.may_have_missed_files) {
+    retirement.needs_another_pass = true;
+    co_return {};
+  }
+  const TakeoverRecord record{last_pass_, retirement.first_pass - 1, retirement.writer_ids};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) {
     return write_takeover_record(archive, transfer_.precopy_directory, record);
   }));
-  committed_writer_ids_ = std::move(record.writer_ids);
+  committed_writer_ids_ = retirement.writer_ids;
   co_return {};
 }
 

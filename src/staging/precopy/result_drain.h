@@ -20,10 +20,15 @@ class ResultDrain {
   /// Returns after COMMAND has ended, or when the context is no longer active.
   Task<Status> run_passes();
 
-  /// Succeeds once every file that is closed now can be recovered from the archive. With
-  /// `are_renames_delayed`, no pass can miss such a file, so the commit excludes all other
-  /// precopies.
-  Task<Result<CommittedResults>> save_closed_files(bool are_renames_delayed = false);
+  enum class SavePurpose : uint8_t {
+    kBacklog,
+    kUndeclaredCommit,
+    kDeclaredCommit,  ///< Renames of results wait, so no pass can miss one.
+  };
+
+  /// Succeeds once every file that is closed now can be recovered from the archive. A commit
+  /// excludes the precopies of all files that these passes do not find.
+  Task<Result<CommittedResults>> save_closed_files(SavePurpose purpose = SavePurpose::kBacklog);
 
   /// Keeps the precopies that the next `save_closed_files` finds, for a commit of `checkpoint`.
   void begin_commit(const Transfer& checkpoint) { retain_precopies(checkpoint, last_pass_ + 1); }
@@ -53,9 +58,17 @@ class ResultDrain {
   Task<Duration> estimate_remaining_time();
 
  private:
-  /// Unless `first_saving_pass` is 0, the pass ends with a `RetireMissingPrecopies`.
-  Task<Result<Totals>> run_pass(bool must_copy_all_files, uint64_t first_saving_pass = 0);
-  Task<Status> retire_evicted_writers(TakeoverRecord record);
+  /// Makes a pass end with a `RetireMissingPrecopies`.
+  struct Retirement {
+    uint64_t first_pass = 0;
+    bool may_have_missed_files = false;  ///< All passes from `first_pass` on may have.
+    std::set<uint64_t> writer_ids;       ///< Of the members during the last of those passes.
+    bool needs_another_pass = false;  ///< The outcome: `may_have_missed_files` has kept a precopy.
+  };
+
+  Task<Result<Totals>> run_pass(bool must_copy_all_files, Retirement* retirement = nullptr);
+  Task<Status> retire_missing_precopies(const OpenJob& request, const Totals& totals,
+                                        Retirement& retirement);
   Job make_pass_job(const OpenJob& request) const;
   Task<> poll_recreated_results();
   Task<Status> create_precopy_directory();
@@ -92,7 +105,7 @@ class ResultDrain {
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.
   uint32_t takeover_pass_count_ = 0;
-  std::set<uint64_t> committed_writer_ids_;  ///< Of the last `retire_evicted_writers`.
+  std::set<uint64_t> committed_writer_ids_;  ///< Of the last commit's `TakeoverRecord`.
   EvictedPrecopies evicted_precopies_;
   RecreatedResults recreated_results_{context_, transfer_};
   std::optional<TimePoint> pass_start_time_;

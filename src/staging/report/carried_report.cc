@@ -59,7 +59,7 @@ bool precedes_withheld_result(const std::string& path, const ReportLine& line) {
 void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
                             const LineHandler& on_line) {
   if (line.record.error || !known_paths.add_path(line)) return;
-  if (is_withheld_result(line) &&
+  if ((is_withheld_result(line) || is_unsaved_result(line)) &&
       get_posix_archive().get_attributes(get_file_path(line)).get_code() == ENOENT)
     return;
   if (const auto final_path = staging::find_unpublished_path(line.record.path)) {
@@ -227,6 +227,10 @@ std::string get_file_path(const ReportLine& line) {
 
 bool is_withheld_result(const ReportLine& line) {
   return line.record.warning == staging::kWithheldResultWarning;
+}
+
+bool is_unsaved_result(const ReportLine& line) {
+  return line.record.warning == staging::kUnsavedResultWarning;
 }
 
 Status update_result_list(const std::string& control_directory, const LineSource& lines) {

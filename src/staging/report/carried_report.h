@@ -13,6 +13,7 @@ std::string get_file_path(const ReportLine& line);
 
 /// See staging/report/withheld_results.h.
 bool is_withheld_result(const ReportLine& line);
+bool is_unsaved_result(const ReportLine& line);
 
 /// Adds the verified files of `lines` to the *result list* in `control_directory` of a checkpoint,
 /// if that directory exists. The list has the lines of all attempts, also if their reports are

@@ -49,7 +49,7 @@ void resolve_results_of(Transfer& stage_out, const std::vector<ReportLine>& line
     const std::string copy_path = get_file_path(line);
     if (stage_out.filter.excludes_file(*path) || published_paths.contains(*path)) {
       std::ignore = dismiss_withheld_result(get_posix_archive(), stage_out, *path, copy_path);
-    } else if (!stage_out.allows_unclosed(*path)) {
+    } else if (!stage_out.allows_unclosed(*path) || is_unsaved_result(line)) {
       directories.insert(copy_path.substr(0, copy_path.size() - path->size() - 1));
     } else if (const auto published = publish_withheld_result(stage_out, *path, line)) {
       published_lines.push_back(*published);
@@ -78,7 +78,7 @@ Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_d
   RETURN_IF_ERROR(read_with_carried_lines(
       plan.report_paths.report, control_directory, [](const LineHandler&) { return Status(); },
       [&](const ReportLine& line) {
-        if (is_withheld_result(line)) lines.push_back(line);
+        if (is_withheld_result(line) || is_unsaved_result(line)) lines.push_back(line);
       }));
   std::vector<ReportLine> published_lines;
   for (Transfer& transfer : plan.transfers) {
@@ -94,7 +94,7 @@ Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_d
 }
 
 std::optional<std::string> find_withheld_path(const Transfer& stage_out, const ReportLine& line) {
-  if (!is_withheld_result(line) ||
+  if ((!is_withheld_result(line) && !is_unsaved_result(line)) ||
       (line.archive_directory != stage_out.archive_directory &&
        find_relative_path(line.archive_directory, stage_out.archive_directory) != ""))
     return std::nullopt;
@@ -103,6 +103,8 @@ std::optional<std::string> find_withheld_path(const Transfer& stage_out, const R
 
 Status dismiss_withheld_result(Archive& archive, const Transfer& stage_out, const std::string& path,
                                const std::string& copy_path) {
+  if (staging::is_placeholder_directory(get_parent_path(copy_path)))
+    return staging::ignore_error(archive.unlink_file(copy_path), ENOENT);
   const std::string directory = stage_out.replaced_directory + "-unclosed";
   std::string kept_path = join_path(directory, path);
   // Several attempts may have left a copy.

@@ -3,7 +3,10 @@
 // A *withheld result* was open, or its writer had died, when an attempt's checkpoint was committed.
 // A recovery keeps its bytes in a *withheld directory* below `.mayfly-partial`, and gives that copy
 // a report line. Later attempts fail for as long as they carry the line, which ends with the copy
-// or with a later version of the result. The functions block.
+// or with a later version of the result.
+//
+// An *unsaved result* had only unsynced writes, so its copy is an empty placeholder. It may be a
+// temporary file, and so fails only an attempt that continues it. The functions block.
 
 #include <absl/functional/function_ref.h>
 
@@ -18,7 +21,8 @@ namespace mayfly {
 Status resolve_withheld_results(StageOutPlan& plan, const std::string& control_directory,
                                 bool is_resumed);
 
-/// Returns the result of `stage_out` for which `line` has a withheld copy, as a relative path.
+/// Returns the result of `stage_out` for which `line` has a withheld copy or a placeholder, as a
+/// relative path.
 std::optional<std::string> find_withheld_path(const Transfer& stage_out, const ReportLine& line);
 
 /// Moves the withheld `copy_path` of the relative `path` to `stage_out.replaced_directory`.

@@ -135,7 +135,7 @@ struct StagingService::Components {
   std::unique_ptr<FileSystem> result_restorer =
       staging::create_result_restorer(environment, worker.get_context().watches);
   std::unique_ptr<FileSystem> recreation_watcher =
-      staging::create_recreation_watcher(*result_restorer, environment.endpoint);
+      staging::create_recreation_watcher(*result_restorer, environment);
   std::unique_ptr<FileSystem> application_file_system =
       staging::create_watching_file_system(*recreation_watcher, worker.get_context().watches,
                                            [this] { return declare_checkpoints(nullptr); });

@@ -226,6 +226,19 @@ sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
     assert (tmp_path / "results/slab").exists()
 
 
+@expect_failure("a write does not wait until the commit has saved the result", strict=False)
+def test_commit_has_a_result_that_is_overwritten_after_the_marker(spawn_job, run_job):
+    run_job("""
+Path("results/slab").write_bytes(b"x" * (8 << 20))
+Path("state/DONE").write_text("1")
+if os.fork() == 0:
+    os.write(os.open("results/slab", os.O_WRONLY), b"torn")
+    os.kill(os.getpid(), 9)
+os.wait()
+sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
+    wait_for_exit(spawn_job(""), 0)
+
+
 def test_generation_in_place_is_committed_after_a_file_that_was_written_once(run_job, tmp_path):
     run_job("""
 Path("state/model").write_text("1" * 1000)

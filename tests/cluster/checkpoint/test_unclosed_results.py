@@ -198,8 +198,48 @@ def test_resumed_job_may_replace_an_hdf5_file(run_attempt, tmp_path, step):
     assert (tmp_path / "results/table").read_bytes() != contents
 
 
+def test_file_that_is_opened_after_the_commit_is_not_withheld(store, run_attempt, tmp_path):
+    run_attempt("overwrite_after_commit", "terminate")
+    run_attempt("append", 0)
+    assert (tmp_path / "results/table").read_text() == "first secondthird"
+    assert {"torn", "tornt second"} <= read_kept_contents(tmp_path)
+    store.run_cli("verify", tmp_path / "report")
+
+
+@ENDINGS
+def test_result_that_is_open_again_at_a_later_commit_is_withheld(run_attempt, ending):
+    run_attempt("reopen_at_two_commits", ending)
+    assert "-unpublished/table" in run_attempt("do_nothing", 123)
+
+
+def test_many_withheld_results_with_one_name_are_written_again(store, run_attempt, tmp_path):
+    """Each `mkdir` of the resumed job fails if a create has restored another rank's directory."""
+    run_attempt("sync_in_rank_directories", "kill")
+    run_attempt("write_in_rank_directories", 0)
+    assert "warning" not in store.run_cli("verify", tmp_path / "report").stderr
+
+
+@ENDINGS
+@pytest.mark.parametrize("step", ["append", "overwrite_start", "add_dataset"])
+def test_continuation_of_a_result_that_was_never_synced_is_partial(run_attempt, tmp_path, ending,
+                                                                   step):
+    run_attempt("write_without_sync", ending)
+    assert "--allow-unclosed" in run_attempt(step, 123)
+    assert read_report(tmp_path / "report")["table"]["partial"]
+    assert not (tmp_path / "results/table").exists()
+
+
+@pytest.mark.parametrize("step", ["write_without_sync", "append_without_sync"])
+def test_unsynced_result_is_named_until_it_is_written_again(store, run_attempt, tmp_path, step):
+    run_attempt(step, "kill")
+    assert '-unsaved/table": not saved' in run_attempt("do_nothing", 0)
+    assert '-unsaved/table": not saved' in store.run_cli("verify", tmp_path / "report").stderr
+    run_attempt("probe_write_and_rename", 0)
+    assert "warning" not in store.run_cli("verify", tmp_path / "report").stderr
+
+
 def test_resumed_job_fails_for_a_result_that_was_never_synced(run_attempt, request):
     run_attempt("write_without_sync", "kill")
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="the archive has no record of the file"))
+                                          reason="it may be a temporary file, so it is only named"))
     run_attempt("do_nothing", 123)

@@ -13,6 +13,13 @@ from pathlib import Path
 
 ARCHIVE, ROOT = Path(sys.argv[1]), Path(os.environ["MAYFLY_ROOT"])
 TABLE = Path("table")
+RANK_COUNT = 100
+DEEP_DIRECTORY = Path(*["d" * 200] * 15)  # The paths of all ranks exceed one message.
+
+
+def get_rank_path(rank):
+    DEEP_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    return DEEP_DIRECTORY / str(rank) / TABLE
 
 
 def write_to_descriptor(path, flags, data):
@@ -106,6 +113,45 @@ def sync_without_a_commit():
     sync()
     print("ready", flush=True)
     time.sleep(300)
+
+
+def append_without_sync():
+    TABLE.write_text("first")
+    write_to_descriptor(TABLE, os.O_APPEND, b" second")
+
+
+def overwrite_after_commit():
+    write()
+    commit_checkpoint()
+    for path in TABLE, Path(f"lock-{os.getpid()}"):
+        os.fsync(write_to_descriptor(path, 0, b"torn"))
+    print("ready", flush=True)
+    time.sleep(300)
+
+
+def reopen_at_two_commits():
+    sync()
+    commit_checkpoint()
+    os.closerange(3, 64)
+    commit_checkpoint()
+    descriptor = write_to_descriptor(TABLE, 0, b"torn")
+    commit_checkpoint()
+    os.fsync(descriptor)
+    print("ready", flush=True)
+    time.sleep(300)
+
+
+def sync_in_rank_directories():
+    for rank in range(RANK_COUNT):
+        get_rank_path(rank).parent.mkdir()
+        os.fsync(write_to_descriptor(get_rank_path(rank), os.O_TRUNC, b"half"))
+
+
+def write_in_rank_directories():
+    for rank in reversed(range(RANK_COUNT)):
+        get_rank_path(rank).parent.mkdir()
+        get_rank_path(rank).write_text("whole")
+        get_rank_path(rank).rename(f"final{rank}")
 
 
 def write_and_rename():

@@ -83,8 +83,9 @@ TEST_F(CommittedResultsTest, DeletedAndRenamedResultsStayUntilTheNextCommit) {
 
 TEST(CommittedResultsRuleTest, ResultThatLeftItsPathBeforeTheMarkerDoesNotReturn) {
   expect_rule_is_needed("commit_keeps_moved_results", []() -> testing::AssertionResult {
-    for (const bool is_committed : {true, false}) {
-      ResultCluster cluster({}, "step");
+    for (const auto& [is_committed, marker] :
+         {std::pair(true, "step"), {false, "step"}, {true, ""}, {false, ""}}) {
+      ResultCluster cluster({}, marker);
       cluster.make_directory("/results/done");
       for (const std::string name : {"kept", "moved_out", "moved_down", "removed"})
         EXPECT_TRUE(cluster.write_file("/results/" + name, name));
@@ -98,7 +99,7 @@ TEST(CommittedResultsRuleTest, ResultThatLeftItsPathBeforeTheMarkerDoesNotReturn
       EXPECT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/removed")));
       cluster.commit_step("2", 0s);
       if (cluster.get_results_after_kill() != Contents{{"kept", "kept"}, {"done/1", "moved_down"}})
-        return testing::AssertionFailure() << is_committed;
+        return testing::AssertionFailure() << is_committed << marker;
       EXPECT_TRUE(
           cluster.run_on_survivor(rename_store_file(file_system, "/other", "/results/moved_out")));
       cluster.commit_step("3", 0s);
