@@ -128,7 +128,7 @@ Task<Status> hold_file(Client& client, FileState& file, RequestScope scope,
                        SizeSource size_source) {
   if (client.cache.has_hold(file, Hold::kHeld)) co_return {};
   CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, size_source, scope));
-  // Nothing changes while a sole survivor serves.
+  // A sole survivor gets no holds. Its reads check the generation of the inode instead.
   if (file.hold == Hold::kNone && !client.node.membership.is_sole_survivor()) {
     co_return Error{kConflict};
   }

@@ -19,22 +19,37 @@ std::optional<TimePoint> find_sole_survival(const Client& client) {
   return membership.get_lease_expiry();
 }
 
+/// Returns whether the sole survival `survival` lasts, and `file` still has `generation`. A peer
+/// that returns can complete a truncate before the survival ends. The survivor's copy of the inode
+/// has the new generation before any of its copies loses data.
+Task<Result<bool>> is_unchanged_on_survivor(Client& client, FileState& file, uint64_t generation,
+                                            std::optional<TimePoint> survival, RequestScope scope) {
+  if (!survival) co_return false;
+  if (is_bug_planted("survivor_misses_truncate")) co_return survival == find_sole_survival(client);
+  CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kInode, scope));
+  co_return file.inode.generation == generation&& survival == find_sole_survival(client);
+}
+
 /// `survival` is from before the request for the size.
 Task<Result<BlockList>> read_uncached(Client& client, FileState& file, FileRange range,
                                       std::optional<TimePoint> survival, RequestScope scope) {
   const bool was_held = file.hold != Hold::kNone;
   const uint64_t hold_serial = file.hold_serial;
+  const uint64_t generation = file.inode.generation;
   bool may_be_unfilled = may_have_unfilled_range(client, file, range.end);
   while (true) {
     CO_ASSIGN_OR_RETURN(BlockList blocks,
                         co_await read_chunks(client, file, range, std::nullopt, scope));
     if (count_visible_bytes(blocks) == range.end - range.begin) co_return blocks;
     // Missing data is a hole only if the file cannot have been truncated or freed meanwhile.
-    const bool is_unchanged =
+    const bool is_still_held =
         (was_held && hold_serial == file.hold_serial && client.cache.has_hold(file, Hold::kHeld)) ||
-        (survival && survival == find_sole_survival(client)) ||
         is_bug_planted("trimmed_data_reads_as_hole");
-    if (!is_unchanged) co_return Error{kConflict};
+    if (!is_still_held) {
+      CO_ASSIGN_OR_RETURN(const bool is_unchanged, co_await is_unchanged_on_survivor(
+                                                       client, file, generation, survival, scope));
+      if (!is_unchanged) co_return Error{kConflict};
+    }
     if (!std::exchange(may_be_unfilled, false)) co_return blocks;
     blocks.clear();
     CO_RETURN_IF_ERROR(co_await wait_for_writes(client, file, scope));

@@ -73,6 +73,40 @@ TEST(SoleSurvivorTest, ReadThatWaitsForMemoryUntilThePeerReturnsSeesItsUnpublish
   EXPECT_EQ(read.get(), "data");
 }
 
+TEST(SoleSurvivorTest, TruncateThatTheReturningPeerCompletesDoesNotReadAsAHole) {
+  const auto read_beside_truncate = [] {
+    ClusterOptions options{.node_count = 2, .disk_bytes = 64 * kMiB};
+    options.budget.store_bytes = 256 * kKiB;
+    options.budget.reply_bytes = kBlockSize;
+    TestCluster cluster(options);
+    const TestClient& client = cluster.observer;
+    const TestFile spilled = cluster.add_file(make_contents(kMiB), {kObserver, kSpare});
+    const FileHandle spilled_reader = client.open_file(spilled.id).get();
+    const TestFile file = cluster.add_file("data", {kObserver, kSpare});
+    const FileHandle reader = client.open_file(file.id).get();
+    cluster.filter_requests<Replicate>(kObserver, FrameAction::kDrop);
+    const auto truncate = client.set_attributes(file.id, {.size = 0});
+    cluster.run_briefly();
+    cluster.drop_membership_frames(kSpare);
+    cluster.run_for(3s);
+    // This read takes the reply memory, so the next one waits between its size and its data.
+    SimulatedDisk& disk = cluster.get_node(kObserver).get_disk();
+    disk.set_faults({.is_hung = true});
+    const auto stalled_read = client.read_file(spilled_reader, 0, kBlockSize);
+    cluster.run_briefly();
+    const auto read = client.read_file(reader, 0, 4);
+    cluster.run_briefly();
+    cluster.clear_filters();
+    cluster.run_for(1500ms);
+    EXPECT_FALSE(read.is_ready());
+    EXPECT_TRUE(cluster.get_node(kObserver).get_membership().is_sole_survivor());
+    disk.set_faults({});
+    return read.get();
+  };
+  EXPECT_EQ(read_beside_truncate(), "");
+  EXPECT_EQ(run_with_bug("survivor_misses_truncate", read_beside_truncate), std::string(4, '\0'));
+}
+
 TEST(SoleSurvivorTest, ReaderFlushesUnlocksAndClosesAFileWithUnpublishedWrites) {
   TestCluster cluster({.node_count = 2});
   const TestClient& client = cluster.observer;
