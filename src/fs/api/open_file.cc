@@ -129,6 +129,8 @@ Task<Status> OpenFile::truncate_on_open(RequestScope scope) {
 
 void OpenFile::record_creation() {
   file_->get_activity().syncs.confirm_report({.announced_serial = kCreationSerial});
+  // No earlier daemon can have written a new file.
+  file_->activity->syncs.closes.record_registration(++client_.modification_count, LeaseId{});
   record_modification(client_, *file_);
   mark_modified();
   record_append(0);
@@ -153,8 +155,6 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     if (has_truncated) scope.is_refusable = false;
     CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, {}, scope)
                                               : hold_file(client_, *file_, scope)));
-    if (is_writable_)
-      file_->activity->syncs.closes.record_registration(++client_.modification_count);
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
     CO_RETURN_IF_ERROR(check_damage(*file_));
     if (is_registered_reader_) {

@@ -36,8 +36,9 @@ class CloseTracker {
     reopen_file(serial);
   }
 
-  /// Follows the registration of an open. See `begin_registration`.
-  void record_registration(uint64_t serial) {
+  /// Precedes each request under `lease` that may register this node, even if its reply is lost.
+  void record_registration(uint64_t serial, LeaseId lease) {
+    first_lease_ = std::min(first_lease_, lease);
     if (open_serial_ == 0) open_serial_ = serial;
   }
 
@@ -63,7 +64,7 @@ class CloseTracker {
     }
     close_serial_ = serial;
     if (unclosed_handle_count_ > 0 && is_open(open_state_)) mark_open(serial);
-    // A failed open must not vouch for the handles of this node's previous process.
+    // An open that has sent no request has nothing to report.
     if (unclosed_handle_count_ > 0 || open_serial_ == 0) return;
     const bool has_changed = set_open_state(
         unconfirmed_handle_count_ > 0 ? OpenState::kUnknown : OpenState::kClosed, serial);
@@ -100,6 +101,7 @@ class CloseTracker {
     report.has_open_writes = unclosed_handle_count_ > 0;
     report.open_serial = open_serial_;
     report.open_state = open_state_;
+    report.first_lease = first_lease_;
     if (first_appends_.empty()) return;
     report.closed_size = std::ranges::min(first_appends_, {}, &Append::offset).offset;
     report.generation = std::ranges::min(first_appends_, {}, &Append::generation).generation;
@@ -162,6 +164,7 @@ class CloseTracker {
   uint64_t awaited_serial_ = 0;  ///< Of the last change that a close or fsync must report.
   uint64_t reopen_serial_ = 0;   ///< Of the last change from `OpenState::kClosed` to `kUnknown`.
   uint64_t reported_serial_ = 0;
+  LeaseId first_lease_ = kNeverRegistered;
   OpenState open_state_ = OpenState::kUnknown;
   std::vector<Append> first_appends_;  ///< One for each unreleased handle.
 };

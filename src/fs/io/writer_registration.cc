@@ -54,11 +54,20 @@ Status install_registration(const PendingGrant& pending, FileState& file, InodeG
   return {};
 }
 
+/// Returns the report for a request that registers this node.
+SyncReport begin_registration(Client& client, FileState& file, RequestScope scope) {
+  FileActivity& activity = *file.activity;
+  activity.is_unregistered = false;
+  // Without a lease id, the request is not sent.
+  if (scope.lease != LeaseId{})
+    activity.syncs.closes.record_registration(++client.modification_count, scope.lease);
+  return activity.syncs.make_report();
+}
+
 Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
   std::optional<AddWriter> request = plan_registration(client, file, range);
   if (!request) co_return {};
-  request->sync = file.activity->syncs.make_report();
-  file.activity->is_unregistered = false;
+  request->sync = begin_registration(client, file, scope);
   if (request->local_range && !file.inode.local_range) ++client.local_range_count;
   if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
     file.get_activity().is_placement_unknown = true;
@@ -75,8 +84,7 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
 }
 
 Task<Result<bool>> send_truncating_writer(Client& client, FileState& file, RequestScope scope) {
-  file.activity->is_unregistered = false;
-  const AddTruncatingWriter request{file.get_id(), file.activity->syncs.make_report(),
+  const AddTruncatingWriter request{file.get_id(), begin_registration(client, file, scope),
                                     client.cache.release_file(&file, file.get_shard()),
                                     file.activity->writable_openers.empty()};
   PendingGrant pending(client.cache, file.get_shard(), scope.lease);

@@ -108,6 +108,7 @@ struct WriterSync {
   uint64_t announced_serial = 0;
   uint64_t progress_serial = 0;
   uint64_t open_serial = 0;
+  LeaseId first_lease = kNeverRegistered;  ///< The lowest in its reports.
   OpenState open_state = OpenState::kUnknown;
   bool needs_polling = false;    ///< See `AddWriter`.
   bool may_delay_mtime = false;  ///< It has requested polling since the mtime was last set.
@@ -162,11 +163,13 @@ struct Inode {
   uint64_t closed_size = 0;  ///< Of the last poll. See `Attributes`.
   std::vector<WriterSync> writer_syncs;
   std::vector<Closer> closers;
-  std::vector<NodeId> lost_writers;
-  std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
-  std::vector<NodeId> unclosed_writers;     ///< Evicted with `OpenState::kOpen`.
+  /// These four lists have each evicted node once, with the earliest lease id that it was listed
+  /// for.
+  std::vector<LeasedNode> lost_writers;
+  std::vector<LeasedNode> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
+  std::vector<LeasedNode> unclosed_writers;     ///< Evicted with `OpenState::kOpen`.
   /// The nodes of those three lists whose mark a later writer has superseded. Each may return.
-  std::vector<NodeId> superseded_writers;
+  std::vector<LeasedNode> superseded_writers;
   bool has_killed_writer = false;
   bool has_killed_synced_writer = false;
   uint32_t kill_count = 0;           ///< How often a death has been recorded.

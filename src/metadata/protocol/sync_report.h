@@ -2,10 +2,15 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace mayfly {
 
 /// The `announced_serial` of a create, which any sync covers.
 inline constexpr uint64_t kCreationSerial = 1;
+
+/// The `first_lease` of a node that has neither created the file nor asked to write it.
+inline constexpr LeaseId kNeverRegistered{UINT32_MAX};
 
 /// Whether a node's writable handles of a file are open.
 enum class OpenState : uint8_t {
@@ -34,6 +39,9 @@ struct SyncReport {
   /// If all unclosed writes are appends, the offset of the first, and otherwise 0.
   uint64_t closed_size = 0;
   uint64_t generation = 0;  ///< Of the inode, at that append.
+  /// The report covers the node's handles from this lease id on. It cannot vouch for those of an
+  /// earlier one, such as the handles of the daemon that this one has replaced.
+  LeaseId first_lease = kNeverRegistered;
 };
 
 }  // namespace mayfly

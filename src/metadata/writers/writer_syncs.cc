@@ -17,32 +17,46 @@ bool has_announced_writes(const WriterSync& sync) {
   return sync.announced_serial > sync.synced_serial;
 }
 
-/// Returns whether the eviction of `node` was recorded.
-bool erase_eviction(Inode& inode, NodeId node) {
-  const bool was_lost = std::erase(inode.lost_writers, node) > 0;
+/// Erases the entry of `since.node`, unless it is from before `since.lease`.
+bool erase_writer_since(std::vector<LeasedNode>& writers, LeasedNode since) {
+  if (is_bug_planted("report_covers_predecessor")) since.lease = {};
+  return std::erase_if(writers, [&](LeasedNode writer) {
+           return writer.node == since.node && writer.lease >= since.lease;
+         }) > 0;
+}
+
+/// Returns whether an eviction of `since.node` was recorded, and none from before `since.lease`.
+bool erase_eviction(Inode& inode, LeasedNode since) {
+  const bool was_lost = erase_writer_since(inode.lost_writers, since);
   if (was_lost) count_sync(inode);
-  const bool was_superseded = std::erase(inode.superseded_writers, node) > 0;
-  return std::erase(inode.unconfirmed_writers, node) > 0 || was_lost || was_superseded;
+  const bool was_superseded = erase_writer_since(inode.superseded_writers, since);
+  return erase_writer_since(inode.unconfirmed_writers, since) || was_lost || was_superseded;
 }
 
 /// Applies the report of a node that has returned. Returns whether that has cleared a record.
-bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
+bool confirm_close(Inode& inode, LeasedNode since, const SyncReport& report) {
   if (report.open_serial == 0 || is_open(report.open_state)) return false;
-  const bool was_unclosed = std::erase(inode.unclosed_writers, node) > 0;
-  return (!report.has_unsynced_writes && erase_eviction(inode, node)) || was_unclosed;
+  const bool was_unclosed = erase_writer_since(inode.unclosed_writers, since);
+  return (!report.has_unsynced_writes && erase_eviction(inode, since)) || was_unclosed;
 }
 
-void record_eviction(Inode& inode, std::vector<NodeId>& nodes, NodeId node) {
-  if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+void list_writer(std::vector<LeasedNode>& writers, LeasedNode writer) {
+  const auto listed = std::ranges::find(writers, writer.node, &LeasedNode::node);
+  if (listed == writers.end()) return writers.push_back(writer);
+  listed->lease = std::min(listed->lease, writer.lease);
+}
+
+void record_eviction(Inode& inode, std::vector<LeasedNode>& writers, LeasedNode writer) {
+  list_writer(writers, writer);
   ++inode.kill_count;
 }
 
-/// Records the handles in `state` that an evicted `node` has, and that have no announced writes.
-void record_open_handles(Inode& inode, NodeId node, OpenState state) {
+/// Records the handles in `state` that an evicted `writer` has, and that have no announced writes.
+void record_open_handles(Inode& inode, LeasedNode writer, OpenState state) {
   if (is_open(state) && is_bug_planted("open_state_not_reported")) state = OpenState::kUnknown;
-  if (is_open(state)) record_eviction(inode, inode.unclosed_writers, node);
+  if (is_open(state)) record_eviction(inode, inode.unclosed_writers, writer);
   if (state == OpenState::kUnknown || state == OpenState::kOpenUnsynced)
-    record_eviction(inode, inode.unconfirmed_writers, node);
+    record_eviction(inode, inode.unconfirmed_writers, writer);
 }
 
 bool has_death_after_sync(const Inode& inode) {
@@ -68,15 +82,15 @@ void put_writer_sync(Inode& inode, const WriterSync& sync) {
 void supersede_dead_writers(Inode& inode) {
   const bool has_kill =
       inode.has_superseded_kill || inode.has_killed_writer || inode.has_killed_synced_writer;
-  std::set<NodeId> nodes;
+  std::vector<LeasedNode> writers;
   for (const auto* list : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers,
                            &inode.superseded_writers}) {
-    nodes.insert(list->begin(), list->end());
+    for (const LeasedNode writer : *list) list_writer(writers, writer);
   }
   clear_dead_writers(inode);
   if (is_bug_planted("later_write_hides_dead_writer")) return;
   inode.has_superseded_kill = has_kill;
-  inode.superseded_writers.assign(nodes.begin(), nodes.end());
+  inode.superseded_writers = std::move(writers);
 }
 
 }  // namespace
@@ -94,30 +108,21 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
     ++inode.ctime_ns;
     ++inode.registration_count;
   }
+  sync.first_lease = std::min(sync.first_lease, report.first_lease);
+  const LeasedNode since{writer.node, sync.first_lease};
   if (has_new_open_state) {
     sync.open_serial = report.open_serial;
     sync.open_state = report.open_state;
-    confirm_close(inode, writer.node, report);
+    confirm_close(inode, since, report);
   }
   if (has_new_sync) {
     count_sync(inode);
-    if (report.announced_serial == 0) erase_eviction(inode, writer.node);
+    if (report.announced_serial == 0) erase_eviction(inode, since);
   }
   sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
   sync.announced_serial = std::max(sync.announced_serial, report.announced_serial);
   put_writer_sync(inode, sync);
   return true;
-}
-
-void begin_registration(Inode& inode, NodeId node, const SyncReport& report) {
-  constexpr NodeId kRestartedNode{UINT32_MAX};
-  if (report.open_serial != 0) return;
-  for (auto* nodes : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers,
-                      &inode.superseded_writers}) {
-    if (std::erase(*nodes, node) > 0 && std::ranges::count(*nodes, kRestartedNode) == 0) {
-      nodes->push_back(kRestartedNode);
-    }
-  }
 }
 
 bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
@@ -157,13 +162,14 @@ bool may_have_later_mtime(const Inode& inode, LeasedNode writer) {
 }
 
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {
-  const bool has_closed = confirm_close(inode, node, report);
+  const LeasedNode since{node, report.first_lease};
+  const bool has_closed = confirm_close(inode, since, report);
   // Any other removal of the registration has counted as a sync.
   const bool has_synced =
-      report.synced_serial > 0 && report.announced_serial == 0 && erase_eviction(inode, node);
+      report.synced_serial > 0 && report.announced_serial == 0 && erase_eviction(inode, since);
   if (!has_closed && !has_synced) return false;
   // No registration stands for the handles that the node still has.
-  record_open_handles(inode, node, report.open_state);
+  record_open_handles(inode, since, report.open_state);
   return true;
 }
 
@@ -231,9 +237,9 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
   if (is_lost) {
     // The node may have overwritten data.
     if (inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
-    record_eviction(inode, inode.lost_writers, writer.node);
+    record_eviction(inode, inode.lost_writers, writer);
   } else {
-    record_open_handles(inode, writer.node, sync.open_state);
+    record_open_handles(inode, writer, sync.open_state);
   }
 }
 

@@ -11,10 +11,6 @@ namespace mayfly {
 /// Merges the report of the registered `writer`, and returns whether `inode` has changed.
 bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report);
 
-/// Call it before that for the `report` with which `node` registers. A node that has lost its
-/// record of the file, as in a restart, cannot vouch for what it wrote before its eviction.
-void begin_registration(Inode& inode, NodeId node, const SyncReport& report);
-
 /// As `apply_sync_report` for a node whose registration has ended.
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report);
 

@@ -180,7 +180,6 @@ bool apply_registration(MetadataOperation operation, Inode& inode, const AddWrit
   const bool is_new = !contains_node(inode.writers, sender);
   if (is_new) {
     inode.writers.push_back(sender);
-    begin_registration(inode, sender.node, request.sync);
     ++inode.registration_count;
   }
   const bool has_new_placement =

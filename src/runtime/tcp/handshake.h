@@ -10,7 +10,7 @@
 namespace mayfly {
 
 /// Nodes with different versions refuse each other. Increase it when any message changes.
-inline constexpr uint16_t kProtocolVersion = 7;
+inline constexpr uint16_t kProtocolVersion = 8;
 
 /// The value of `ConnectionIdentity::channel` for a connection to the rendezvous.
 inline constexpr uint8_t kRendezvousChannel = 255;

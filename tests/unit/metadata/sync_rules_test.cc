@@ -5,6 +5,7 @@
 
 #include "fixture/test_cluster.h"
 #include "metadata/protocol/messages.h"
+#include "metadata/writers/truncating_open.h"
 
 namespace mayfly {
 namespace {
@@ -188,6 +189,51 @@ TEST(LostWriterTest, RestartedNodeLeavesAWarning) {
   client.write_file(handle, 1, "y").get();
   client.call(&FileSystem::flush_file, handle).get();
   EXPECT_EQ(file.collect_attributes().interruption, WriteInterruption::kSuperseded);
+}
+
+TEST(InterruptionTest, EvictionDuringAnOpenLeavesNoMark) {
+  for (const OpenOptions options : {kWritable, kTruncating}) {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    cluster.filter_replies<AddWriter>(kPrimary, FrameAction::kDrop);
+    cluster.filter_replies<AddTruncatingWriter>(kPrimary, FrameAction::kDrop);
+    const Future<FileHandle> open = cluster.client.open_file(file.id, options);
+    cluster.run_briefly();
+    cluster.pause_and_evict(kClient);
+    EXPECT_TRUE(cluster.observer.look_up(file.name).get().has_dead_writer());
+    cluster.rejoin_node(kClient);
+    cluster.client.append_file(open.get(), "row").get();
+    cluster.client.close_file(open.get()).get();
+    const Attributes attributes = cluster.observer.look_up(file.name).get();
+    EXPECT_EQ(attributes.interruption, WriteInterruption::kNone);
+    EXPECT_FALSE(attributes.has_lost_writer);
+  }
+}
+
+TEST(InterruptionTest, RepeatedOpenOfARestartedNodeKeepsTheMarkOfItsPredecessor) {
+  const auto has_dead_writer = [](FrameAction request_action) {
+    NewFile file;
+    TestCluster& cluster = file.cluster;
+    file.write_at(0);
+    cluster.crash_and_evict(kClient);
+    cluster.restart_node(kClient);
+    cluster.run_for(10s);
+    cluster.filter_requests<AddWriter>(kClient, request_action);
+    const NodeId primary =
+        cluster.get_latest_view().get_assignment(get_inode_shard(file.id)).primary.node;
+    cluster.filter_replies<AddWriter>(primary, FrameAction::kDrop);
+    const Future<FileHandle> open = cluster.client.open_file(file.id, kWritable);
+    cluster.run_briefly();
+    cluster.pause_and_evict(kClient);
+    cluster.rejoin_node(kClient);
+    cluster.client.close_file(open.get()).get();
+    return file.collect_attributes().has_dead_writer();
+  };
+  for (const FrameAction action : {FrameAction::kDeliver, FrameAction::kDrop}) {
+    EXPECT_TRUE(has_dead_writer(action));
+    EXPECT_FALSE(
+        run_with_bug("report_covers_predecessor", [&] { return has_dead_writer(action); }));
+  }
 }
 
 TEST(LostWriterTest, IsNotClearedByAResize) {
