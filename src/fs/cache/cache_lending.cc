@@ -24,11 +24,13 @@ uint64_t get_free_bytes(const Client& client) {
 Task<> lend_cache_memory(Client& client) {
   const uint64_t cache_bytes = client.node.budget.block_cache_bytes;
   while (true) {
+    client.space.set_lending_threshold(kLendingThreshold * cache_bytes);
     while (get_free_bytes(client) >= kLendingThreshold * cache_bytes) {
       const bool is_near = get_free_bytes(client) < kFastPollingThreshold * cache_bytes;
       co_await sleep_for(is_near ? kFastPollingInterval : kSlowPollingInterval);
     }
     client.space.set_borrowed_memory(co_await client.blocks.suspend_table());
+    client.space.set_lending_threshold(0);
     while (get_free_bytes(client) < kReturnThreshold * cache_bytes) {
       co_await sleep_for(kSlowPollingInterval);
     }

@@ -42,6 +42,10 @@ void LocalSpace::set_borrowed_memory(uint64_t bytes) {
   server_.run_locked([&] { store_.set_borrowed_memory(bytes); });
 }
 
+void LocalSpace::set_lending_threshold(uint64_t bytes) {
+  server_.run_locked([&] { ledger_.set_lending_threshold(bytes); });
+}
+
 Task<> LocalSpace::wait_for_memory() {
   return run_on(server_, [this] { return store_.wait_for_memory(); });
 }

@@ -26,6 +26,7 @@ class LocalSpace {
 
   void charge_metadata(int64_t delta_bytes);
   void set_borrowed_memory(uint64_t bytes);
+  void set_lending_threshold(uint64_t bytes);
   Task<> wait_for_memory();
 
   /// Lends memory for readahead. A refusal is repeated for a millisecond, without waiting.

@@ -102,7 +102,8 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
       const View& view = context_.get_view();
       const bool is_leaving = view.is_retired(context_.get_self()) &&
                               view.get_storage_member_count() >= kMinMemberCount;
-      co_return is_leaving ? Error{kNotServing} : make_space_error(reclaim_space(is_overwrite));
+      if (is_leaving) co_return Error{kNotServing};
+      co_return make_space_error(reclaim_space(amount, is_overwrite));
     }
     const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
     if (fits_in(amount + withheld, account->available_on_peer)) {
@@ -160,26 +161,41 @@ GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& req
   Account* account = find_account(primary, request.missing.account);
   if (account == nullptr) return {};
   record_peer_capacity(primary, request.nominal_capacity);
-  const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
-  if (!is_full) extend_grant(*account, request.missing.amount);
-  return {record_spending(primary, {account->id}), is_full,
-          is_full && reclaim_space(request.is_for_overwrite), nominal_capacity_};
+  const Space amount = request.missing.amount;
+  if (!has_space(amount, request.is_for_overwrite)) {
+    return {{account->id, account->granted_to_peer},
+            /*is_full=*/true,
+            reclaim_space(amount, request.is_for_overwrite),
+            nominal_capacity_};
+  }
+  extend_grant(*account, amount);
+  return {record_spending(primary, {account->id}), false, false, nominal_capacity_};
 }
 
 void SpaceLedger::recall_grants() {
   const TimePoint now = context_.executor.get_time();
   if (now < next_recall_time_) return;
   next_recall_time_ = now + kRecallInterval;
+  has_unrecalled_grant_ = false;
   for (const auto& [peer, account] : accounts_) {
     if (account.unspent_by_peer.total_bytes > 0)
       context_.executor.spawn(recall_grant(peer, {account.id, account.granted_to_peer}));
   }
 }
 
-bool SpaceLedger::reclaim_space(bool is_overwrite) {
+bool SpaceLedger::reclaim_space(Space amount, bool is_overwrite) {
+  const Space unused = get_unused_space();
+  // A grant that no recall has covered may be unspent, so it is no cause for a final refusal.
+  const bool may_fit_after_recall = has_unrecalled_grant_ && fits_in(amount, unused) &&
+                                    !is_bug_planted("unspent_grant_refuses_write");
+  if (may_fit_after_recall && running_recall_count_ == 0) next_recall_time_ = {};
   recall_grants();
   if (is_space_pending_ || running_recall_count_ > 0 || is_merging() || final_backfill_)
     return true;
+  if (std::min(unused.total_bytes, unused.metadata_bytes) < lending_threshold_bytes_ &&
+      !is_bug_planted("refusal_precedes_lending")) {
+    return true;
+  }
   // Other nodes are about to take over the copies that the disk can no longer hold.
   if (context_.store.get_usage().is_disk_capacity_reduced &&
       context_.get_view().get_member_count() > kMinMemberCount &&
@@ -200,13 +216,16 @@ Task<> SpaceLedger::recall_grant(NodeId primary, AccountedSpace granted) {
       co_await context_.endpoint.call(primary, RecallGrant{granted}, {next_recall_time_});
   --running_recall_count_;
   Account* account = find_account(primary, granted.account);
-  if (!settled || account == nullptr) co_return;
+  if (account == nullptr) co_return;
+  has_unrecalled_grant_ |= !settled;
+  if (!settled) co_return;
   const Space returned = account->unspent_by_peer - (account->granted_to_peer - *settled);
   account->unspent_by_peer -= returned;
   promised_ -= returned;
 }
 
 void SpaceLedger::extend_grant(Account& account, Space amount) {
+  has_unrecalled_grant_ |= amount.total_bytes > 0;
   account.granted_to_peer += amount;
   account.unspent_by_peer += amount;
   promised_ += amount;

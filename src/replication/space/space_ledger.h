@@ -60,6 +60,10 @@ class SpaceLedger {
   /// use. That includes what they spent on mutations that went to another backup instead.
   void recall_grants();
 
+  /// While less than `bytes` are unused, the block cache is about to add its memory to the store,
+  /// so refusals are not final. 0 means that it has nothing to add.
+  void set_lending_threshold(uint64_t bytes) { lending_threshold_bytes_ = bytes; }
+
   /// Returns how much of this node's store applications may fill. The rest is for re-protection.
   Space get_application_limit() const;
 
@@ -113,7 +117,7 @@ class SpaceLedger {
   GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);
   Task<> recall_grant(NodeId primary, AccountedSpace granted);
   /// Reacts to a lack of space for applications, and returns whether some may soon be free.
-  bool reclaim_space(bool is_overwrite);
+  bool reclaim_space(Space amount, bool is_overwrite);
 
   const NodeContext& context_;
   const Space nominal_capacity_ = context_.store.get_usage().capacity;
@@ -127,6 +131,8 @@ class SpaceLedger {
   std::optional<Space> final_backfill_;
   Space promised_;  ///< Local reservations and unspent grants.
   bool is_space_pending_ = false;
+  bool has_unrecalled_grant_ = false;  ///< Since the last recall that reached all peers began.
+  uint64_t lending_threshold_bytes_ = 0;
   TimePoint next_recall_time_;
   TimePoint merge_deadline_;
   /// Repeated while the sampled node does not answer.

@@ -56,5 +56,24 @@ TEST(CacheLendingTest, NodeCachesNothingWhileItsStoreIsFull) {
   EXPECT_TRUE(is_third_read_cached());
 }
 
+TEST(CacheLendingTest, WriteIsNotRefusedBeforeTheCacheHasLentItsMemory) {
+  const auto write_to_filled_store = [] {
+    ClusterOptions options = make_test_options();
+    options.budget.block_cache_bytes = kMiB;
+    TestCluster cluster(options);
+    const FileHandle handle = cluster.client.create_file(cluster.make_name()).get();
+    cluster.run_for(100ms);  // The next check of the free space is at 500 ms.
+    Store& store = cluster.get_node(kPrimary).get_store();
+    const auto filler_bytes = static_cast<int64_t>(options.budget.store_bytes);
+    store.charge_metadata(filler_bytes);
+    const auto write = cluster.client.write_file(handle, 0, "data");
+    cluster.run_for(200ms);
+    store.charge_metadata(-filler_bytes);  // A simulated cache has no pages to lend.
+    return write.get_code();
+  };
+  EXPECT_EQ(write_to_filled_store(), 0);
+  EXPECT_EQ(run_with_bug("refusal_precedes_lending", write_to_filled_store), ENOSPC);
+}
+
 }  // namespace
 }  // namespace mayfly

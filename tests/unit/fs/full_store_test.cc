@@ -64,6 +64,32 @@ TEST(FullStoreTest, KeepsAcknowledgedFilesAndReportsUsage) {
   EXPECT_LT(usage.available_bytes, usage.capacity_bytes / 4);
 }
 
+TEST(FullStoreTest, RefusalLeavesNoSpaceInUnspentGrants) {
+  const auto count_late_blocks = [] {
+    ClusterOptions options{.node_count = 2, .chunk_size = 16 * kBlockSize};
+    options.budget.store_bytes = 8 * kMiB;
+    TestCluster cluster(options);
+    const FileHandle handle = cluster.observer.create_file({kRootDirectory, "filler"}).get();
+    uint64_t size = 0;
+    const auto fill_store = [&](uint64_t length) {
+      const uint64_t old_size = size;
+      while (cluster.observer.write_file(handle, size, make_contents(length)).get_code() == 0)
+        size += length;
+      return (size - old_size) / kBlockSize;
+    };
+    fill_store(options.chunk_size);
+    fill_store(kBlockSize);
+    uint64_t block_count = 0;
+    for (int round = 0; round < 3; ++round) {
+      cluster.run_for(2s);
+      block_count += fill_store(kBlockSize);
+    }
+    return block_count;
+  };
+  EXPECT_EQ(count_late_blocks(), 0);
+  EXPECT_GT(run_with_bug("unspent_grant_refuses_write", count_late_blocks), 0);
+}
+
 TEST(FullStoreTest, UnlinkReturnsAllSpace) {
   FullCluster cluster;
   cluster.unlink_files();
