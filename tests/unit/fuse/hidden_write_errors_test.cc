@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
+
 namespace mayfly {
 namespace {
 
@@ -51,6 +53,17 @@ TEST(HiddenWriteErrorsTest, OtherThreadsDoNotTakeTheErrorOfAnAppend) {
   EXPECT_EQ(errors.take_append_error(kWriter).get_code(), EIO);
   EXPECT_TRUE(errors.take_append_error(kWriter));
   EXPECT_TRUE(errors.take_close_error(kWriter));
+}
+
+TEST(HiddenWriteErrorsTest, AppendKeepsAFaultThatPrecededItsRequestToTheStore) {
+  for (const int code : {EIO, EROFS, ENOSPC, EINTR}) {
+    HiddenWriteErrors errors;
+    WriteAttempt attempt = make_attempt(100, true, 256 * kMiB);
+    attempt.may_have_stored = false;
+    errors.record_failure(attempt, Error{code}, /*may_be_hidden=*/true);
+    EXPECT_EQ(errors.take_append_error(kWriter).get_code(),
+              code == EIO || code == EROFS ? code : 0);
+  }
 }
 
 TEST(HiddenWriteErrorsTest, RestOfAnAtomicAppendFails) {

@@ -51,7 +51,11 @@ void HiddenWriteErrors::record_failure(const WriteAttempt& attempt, const Error&
                                        bool may_be_hidden) {
   last_request_.reset();
   const bool splits_append = may_be_hidden && may_be_atomic_append(attempt) && attempt.call_length;
-  if (!attempt.may_have_stored && !splits_append) return;
+  // Whether a fault meets an append before or after it is sent must not change what its caller
+  // sees.
+  const bool hides_fault =
+      may_be_hidden && attempt.is_append && (error.to_errno() == EIO || error.to_errno() == EROFS);
+  if (!attempt.may_have_stored && !splits_append && !hides_fault) return;
   if (!may_be_hidden) {
     // The thread now gets an error for its writes.
     std::erase_if(failures_,
