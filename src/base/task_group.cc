@@ -27,10 +27,11 @@ Task<Status> run_concurrently(size_t count, size_t concurrency,
                               std::function<Task<Status>(size_t)> function) {
   if (count == 1) co_return co_await function(0);
   TaskGroup group(co_await CurrentExecutor());
+  const CallingProcess process = co_await CurrentProcess();
   for (size_t index = 0; index < count; ++index) {
     co_await group.wait_for_capacity(concurrency);
     if (group.has_failed()) break;
-    group.spawn(function(index));
+    group.spawn(function(index).bind_process(process));
   }
   co_return co_await group.join();
 }

@@ -34,7 +34,8 @@ class TaskGroup {
 };
 
 /// Awaits `function(index)` for each index below `count`, at most `concurrency` at a time.
-/// Starts no further call after an error, and returns the first error.
+/// Starts no further call after an error, and returns the first error. The calls run for the
+/// `CallingProcess` of the awaiter.
 Task<Status> run_concurrently(size_t count, size_t concurrency,
                               std::function<Task<Status>(size_t)> function);
 

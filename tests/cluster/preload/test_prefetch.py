@@ -8,10 +8,10 @@ import time
 import pytest
 
 from preload import scan_program
-from preload.scan_program import FILE_COUNT, PAUSE_INDEX, get_name, make_contents
+from preload.scan_program import FILE_COUNT, FILE_SIZE, PAUSE_INDEX, get_name, make_contents
 from support.client import Client
 from support.preload import run_without_daemon
-from support.system import PRELOAD_PREFIX, wait_until
+from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
 MEMORY_OPTION = ("--memory", "1G")  # Nodes of up to 512 MiB do not prefetch.
 NEW_SEED = 1000
@@ -81,3 +81,45 @@ def test_first_open_of_a_predicted_file_sends_no_request(start_store):
     write_files(store.mounts[1] / "scan")
     with Client(store.mounts[0], PRELOAD_PREFIX) as client:
         client.call(scan_until_no_request_is_needed, store.get_node(0)["pid"])
+
+
+def open_and_read_files():
+    descriptors = []
+    for index in range(FILE_COUNT):
+        descriptors.append(os.open(f"scan/{get_name(index)}", os.O_RDONLY))
+        os.read(descriptors[-1], 4096)
+        time.sleep(0.002)  # The predictions arrive.
+    return descriptors
+
+
+def test_predicted_files_stay_open_through_an_eviction_and_their_unlink(start_store):
+    store = start_store(4, *MEMORY_OPTION)
+    write_files(store.mounts[0] / "scan")
+    with Client(store.mounts[3], PRELOAD_PREFIX) as client:
+        descriptors = client.call(open_and_read_files)
+        wait_until(lambda: store.get_node(3)["prefetch_hits"] > 0)
+        time.sleep(3)  # The node releases the reader grants that no handle uses.
+        with pause_process(store.get_node(3)["pid"]):
+            store.wait_until_protected(3)
+            for index in range(FILE_COUNT):
+                (store.mounts[0] / "scan" / get_name(index)).unlink()
+            time.sleep(1)  # The primaries free the files that have no user.
+        for index, descriptor in enumerate(descriptors):
+            is_intact = client.call(os.pread, descriptor, FILE_SIZE, 0) == make_contents(index)
+            assert is_intact, index
+
+
+def test_pause_returns_while_the_daemon_calls_its_own_mount(start_store):
+    """Some of the pauses meet the listing that gives the kernel the predicted names."""
+    store = start_store(3, *MEMORY_OPTION)
+    pid = store.get_node(0)["pid"]
+    for index in range(3):
+        write_files(store.mounts[1] / f"scan{index}")
+        process = start_scan(store.mounts[0] / f"scan{index}", PRELOAD_PREFIX)
+        process.stdin.close()
+        while process.poll() is None:
+            with pause_process(pid):
+                pass
+            time.sleep(0.0005)
+        process.stdout.close()
+        assert process.returncode == 0

@@ -3,20 +3,16 @@
 import contextlib
 import json
 import os
-import re
 import signal
 import subprocess
 from pathlib import Path
 
 from .posix import KERNEL_VERSION
 from .system import (BIN_DIRECTORY, find_bin_directory_with_hooks, find_mounts, find_processes,
-                     signal_processes, wait_until)
+                     signal_processes, stop_process, wait_until)
 
 COMMAND_TIMEOUT_SECONDS = 120
 IS_INSIDE_JOB = "MAYFLY_ROOT" in os.environ
-# The kernel functions in which a thread waits for a reply from the daemon's own mount, or for a
-# lock of such a call. It stops only when that call returns.
-OWN_MOUNT_WAIT = re.compile("fuse|request_wait_answer|folio_wait|wait_on_page|rwsem")
 
 
 class Store:
@@ -105,17 +101,7 @@ class Store:
 
     def pause_node(self, rank):
         """Returns once every thread of the data process has stopped."""
-        pid = self.get_node(rank)["pid"]
-        os.kill(pid, signal.SIGSTOP)
-        threads = Path(f"/proc/{pid}/task")
-
-        def is_stopped(thread):
-            status = (thread / "stat").read_text()
-            if ") D " in status:
-                return OWN_MOUNT_WAIT.search((thread / "wchan").read_text())
-            return ") T " in status
-
-        wait_until(lambda: all(map(is_stopped, threads.iterdir())))
+        stop_process(self.get_node(rank)["pid"])
 
     def resume_node(self, rank):
         os.kill(self.get_node(rank)["pid"], signal.SIGCONT)

@@ -3,14 +3,20 @@
 import contextlib
 import functools
 import os
+import re
 import signal
 import time
+from itertools import filterfalse
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[3]
 BIN_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("MAYFLY_BUILD_DIR", "build/release") / "bin"
 HOOKS_BIN_DIRECTORY = REPOSITORY_DIRECTORY / "build/hooks/bin"
 PRELOAD_PREFIX = (BIN_DIRECTORY / "mayfly", "exec", "--")
+# The kernel functions in which a thread waits for a reply from the daemon's own mount, or for a
+# lock of such a call. It stops only when that call returns.
+OWN_MOUNT_WAIT = re.compile(
+    "fuse|request_wait_answer|folio_wait|wait_on_page|rwsem|d_alloc_parallel|d_wait_lookup")
 
 
 def has_test_hooks(bin_directory):
@@ -32,12 +38,31 @@ def wait_until(predicate, timeout_seconds=30, poll_seconds=0.02):
     return value
 
 
+def is_thread_stopped(thread_directory):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        status = (thread_directory / "stat").read_text()
+        if ") D " in status:
+            return bool(OWN_MOUNT_WAIT.search((thread_directory / "wchan").read_text()))
+        return ") T " in status
+    return True
+
+
+def stop_process(pid):
+    """Sends SIGSTOP, and returns once no thread of `pid` can run its own code."""
+    os.kill(pid, signal.SIGSTOP)
+    threads = Path(f"/proc/{pid}/task")
+    try:
+        wait_until(lambda: all(map(is_thread_stopped, threads.iterdir())))
+    except AssertionError as error:
+        for thread in filterfalse(is_thread_stopped, threads.iterdir()):
+            error.add_note(f"{thread} waits in {(thread / 'wchan').read_text()}")
+        raise
+
+
 @contextlib.contextmanager
 def pause_process(pid):
-    os.kill(pid, signal.SIGSTOP)
     try:
-        tasks = list(Path(f"/proc/{pid}/task").iterdir())
-        wait_until(lambda: all("(stopped)" in (task / "status").read_text() for task in tasks))
+        stop_process(pid)
         yield
     finally:
         with contextlib.suppress(ProcessLookupError):

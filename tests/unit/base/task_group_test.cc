@@ -43,6 +43,21 @@ TEST_F(TaskGroupTest, RunsEachIndexOnceWithinTheConcurrencyLimit) {
   EXPECT_EQ(peak_running_count, 3);
 }
 
+TEST_F(TaskGroupTest, CallsRunForTheProcessOfTheAwaiter) {
+  constexpr CallingProcess kProcess{42, [](int) { return 1; }};
+  for (const size_t count : {1, 3}) {
+    std::vector<int> process_ids;
+    const auto record_process = [&](size_t) -> Task<Status> {
+      const CallingProcess process = co_await CurrentProcess();
+      process_ids.push_back(process.id);
+      co_return {};
+    };
+    EXPECT_TRUE(
+        executor.run_task(run_concurrently(count, 2, record_process).bind_process(kProcess)));
+    EXPECT_EQ(process_ids, std::vector(count, kProcess.id));
+  }
+}
+
 TEST_F(TaskGroupTest, StartsNoCallAfterAnError) {
   const Status status = executor.run_task(run_concurrently(20, 3, [&](size_t index) {
     return index == 1 ? finish_after(1s, Error{EROFS}) : finish_after(2s);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "frontend/fuse/mount/read_names.h"
 #include "frontend/fuse/mount/task_timeout.h"
 #include "fs/api/client_memory.h"
@@ -37,6 +38,8 @@ Task<Result<NodePointer>> ReadNodes::create_node(FileId file, uint64_t version) 
   if (!client_memory_.has_spare_space(kNodeBytes)) co_return Error{ENOENT};
   const auto result = std::make_shared<NodePointer>();
   const CallingProcess process = co_await CurrentProcess();
+  // A handle without a caller would not keep its file through an eviction.
+  MAYFLY_CHECK(process.get_session_id != nullptr);
   opening_files_.insert(file);
   co_await wait_with_timeout(executor_, open_node(file, version, result).bind_process(process),
                              kOpenTimeout);
