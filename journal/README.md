@@ -12,6 +12,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
+- [A result that is overwritten just after a declaration is withheld](bugs/checkpoint-result-opened-after-cut-is-withheld.md)
 - [A resumed job succeeds without a result that was never closed or synced before a kill](bugs/checkpoint-unsynced-result-is-not-reported.md)
 
 ### Client
@@ -44,8 +45,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
-- [Three of 100,000 simulator seeds fail](bugs/core-three-simulator-seeds-fail.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
+- [Three of 100,000 simulator seeds fail](bugs/core-three-simulator-seeds-fail.md)
 
 ### Mount
 
@@ -60,6 +61,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Lookups from outside the daemon's PID namespace can keep a removed file's space for 10 s](bugs/mount-hidden-lookup-keeps-space.md)
 - [On a cut-off node, a hidden `msync` or `close` of a dirty mapping gives `EIO` 35 s late](bugs/mount-hidden-msync-fails-late.md)
 - [A hidden `RWF_APPEND` can write into a hole, and a hidden `RWF_NOAPPEND` at the old end appends](bugs/mount-hidden-rwf-append-misplaced.md)
+- [Interleaved rows fail with `EIO` if they overwrite more than a quarter of the RAM tier](bugs/mount-large-interleaved-overwrite-fails.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
 - [Before Linux 6.16 and without the preload library, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
@@ -111,6 +113,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A leader with a fast clock made old precopies supersede new ones](bugs/checkpoint-clock-offset-recovers-old-result.md)
 - [With clocks 130 s apart and node-local locks, `recover` took over a running job](bugs/checkpoint-clock-offset-recovers-running-job.md)
 - [After a clock step backwards, half a generation replaced the checkpoint](bugs/checkpoint-clock-step-mixes-generations.md)
+- [`mayfly checkpoint` fails if a cut takes over 2 s](bugs/checkpoint-command-times-out.md)
 - [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
@@ -134,6 +137,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A failed final commit loses the deleted results of the commit before it](bugs/checkpoint-failed-final-commit-loses-results.md)
 - [A failed job discards a committed result that it has moved out of the stage-out path](bugs/checkpoint-failed-job-discards-moved-result.md)
 - [After a result that keeps failing, `mayfly recover` sets later results aside and succeeds](bugs/checkpoint-failing-result-withholds-later-results.md)
+- [A resumed job gets the torn version of a result that was closed at the commit](bugs/checkpoint-file-opened-after-commit-is-withheld.md)
 - [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
 - [The job after one that had emptied its checkpoint lacked input with the same names](bugs/checkpoint-finished-job-withholds-new-input.md)
 - [The removal of a flag file was committed without the append before it](bugs/checkpoint-flag-removal-without-append.md)
@@ -169,6 +173,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
 - [Removed input returned if the launching host lacked the input's mount](bugs/checkpoint-login-host-restores-removed-input.md)
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
+- [Many withheld results fail the resumed job, and equal names restore other directories](bugs/checkpoint-many-withheld-results-fail-resumed-job.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
@@ -207,6 +212,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A half part that is unlinked after the marker is committed](bugs/checkpoint-removed-open-part-is-committed.md)
 - [A marker loses a part of an earlier generation that it still needs](bugs/checkpoint-removed-part-is-committed-beside-marker.md)
 - [A result that is removed after the marker can still miss its commit](bugs/checkpoint-removed-result-misses-commit.md)
+- [A result that was removed or moved before an undeclared commit returns after a kill](bugs/checkpoint-removed-result-returns-after-undeclared-commit.md)
 - [An empty directory that is renamed after the marker has neither name](bugs/checkpoint-renamed-empty-directory-is-lost.md)
 - [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
 - [A result that a resumed job has renamed is under neither name after a kill](bugs/checkpoint-renamed-result-vanishes-at-kill.md)
@@ -224,7 +230,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart restores a removed generation, which can fill the archive](bugs/checkpoint-restart-restores-removed-generation.md)
 - [A restored log that was appended to after the marker hid it](bugs/checkpoint-restored-log-hides-marker.md)
 - [No resumed attempt commits if each keeps its own log open](bugs/checkpoint-restored-log-is-sibling-part.md)
+- [A thread gets `ENOENT` for an earlier result while the main thread creates a file](bugs/checkpoint-restored-result-is-missing-in-thread.md)
 - [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
+- [A result that is open at a second commit is restored in an older version](bugs/checkpoint-result-open-at-second-commit-is-not-withheld.md)
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
 - [A result that returns with its size and mtime is never restored again](bugs/checkpoint-returned-result-is-not-restored.md)
@@ -242,6 +250,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly stage-out` in a resumed job destroyed an appended result](bugs/checkpoint-stage-out-command-destroys-result.md)
 - [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
 - [A resumed job replaced a result by the unchanged input](bugs/checkpoint-staged-input-reverts-result.md)
+- [A paused daemon commits half a generation as declared](bugs/checkpoint-stale-declaration-commits-later-state.md)
 - [A full archive deleted a restored file that the committed marker needed](bugs/checkpoint-stale-retained-file-is-freed.md)
 - [The rename that publishes a generation is not committed after a status file was rewritten](bugs/checkpoint-status-file-hides-directory-rename.md)
 - [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
@@ -302,6 +311,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The last of two nodes published the other's half-written file](bugs/client-last-node-publishes-half-file.md)
 - [On the last node, a preloaded `read` through `O_RDWR` failed with `EROFS`](bugs/client-last-node-read-erofs.md)
 - [The mark of a killed writer arrived after its retry, and made a closed result partial](bugs/client-late-kill-mark.md)
+- [A write through shared memory raised the kernel's size again after a truncate](bugs/client-late-notification-undoes-truncate.md)
 - [A job script did not see a file system that it had mounted inside the store](bugs/client-later-submount-ignored.md)
 - [io_uring reads failed if liburing arrived with a plug-in](bugs/client-liburing-loaded-later.md)
 - [An appending `writev` of many buffers was torn whenever the preload library left it to FUSE](bugs/client-long-writev.md)
@@ -316,6 +326,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A dead daemon's descriptor was reopened on the next mount at its path](bugs/client-placeholder-revived.md)
 - [Under the preload library, a `read` into an outdated mapped page could be dropped](bugs/client-preloaded-read-into-mapping-is-not-stored.md)
 - [Under the preload library, a `read` did not revalidate mappings](bugs/client-preloaded-read-leaves-mapping-stale.md)
+- [A preloaded `stat` or `read` showed a change that the caller's mapping lacked](bugs/client-preloaded-stat-skips-mapping-update.md)
 - [A read from a shared descriptor of the read mount into a mapping was dropped](bugs/client-read-mount-read-into-mapping-dropped.md)
 - [A `read` at the end of a file moved a shared offset](bugs/client-read-moves-shared-offset.md)
 - [Preloaded programs changed files through a read-only bind mount](bugs/client-read-only-bind-mount-ignored.md)
@@ -338,15 +349,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After `dup2` onto a stream's descriptor, the stream's output was dropped](bugs/client-stream-output-lost-after-dup2.md)
 - [A surviving preloaded rank cleared the mark of a killed one](bugs/client-surviving-rank-clears-kill.md)
 - [A preloaded `O_DSYNC` write to a small file did not count as a sync](bugs/client-synchronous-write-not-committed.md)
-- [A write through shared memory raised the kernel's size again after a truncate](bugs/client-late-notification-undoes-truncate.md)
-- [An open with `O_TRUNC` beside a write through shared memory left the kernel's size at 0](bugs/client-truncating-open-leaves-kernel-size-zero.md)
 - [In a time namespace, a process read stale data from the mirror of an evicted node](bugs/client-time-namespace-stale-read.md)
+- [An open with `O_TRUNC` beside a write through shared memory left the kernel's size at 0](bugs/client-truncating-open-leaves-kernel-size-zero.md)
 - [A preloaded append of 1 MiB from one unaligned buffer was torn](bugs/client-unaligned-append-torn.md)
 - [After `ENOSPC`, a preloaded write could store bytes beyond the count that it returned](bugs/client-write-beyond-count.md)
 
 ### Core
 
-- [A node that serves one file to all others is evicted](bugs/core-hot-file-evicts-its-holder.md)
 - [`fallocate` could succeed without extending the file after a read-only period](bugs/core-allocation-trusts-survivor-size.md)
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
 - [The simulator's lock check can reject a shared lock whose conflicting holder has crashed](bugs/core-checker-misses-exit-of-lock-holder.md)
@@ -378,6 +387,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`F_GETLK` answered wrongly while the last two members were separated](bugs/core-getlk-guesses-on-separated-member.md)
 - [Trimming the heap could outlast the lease](bugs/core-heap-trim-outlasts-lease.md)
 - [With 4 daemons on 3 hosts, the crash of one host stopped the store for good](bugs/core-host-with-half-of-the-voters.md)
+- [A node that serves one file to all others is evicted](bugs/core-hot-file-evicts-its-holder.md)
 - [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
 - [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
 - [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
@@ -401,6 +411,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A read of a hole in an unlinked file waits for slow writes again and again](bugs/core-orphan-poll-repeats-wait-of-read.md)
 - [An overwrite got `ENOSPC` when re-protection ended](bugs/core-overwrite-fails-at-end-of-reprotection.md)
 - [Small files with patched headers grew when they were copied, so re-protection never ended](bugs/core-patched-files-not-reprotected.md)
+- [A pause during a writable `open` made the stage-out fail a closed file](bugs/core-pause-during-open-marks-file.md)
 - [A corrupt block was lost for good although its other holder was only paused](bugs/core-paused-holder-loses-intact-block.md)
 - [A pending close dropped a later lock on the last node](bugs/core-pending-close-drops-local-lock.md)
 - [A promotion replicated corrupt blocks over an intact copy on a retired node](bugs/core-promotion-spreads-corruption.md)
@@ -408,6 +419,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Read-only opens depended on the replication between the last two members](bugs/core-reader-waits-for-replication.md)
 - [A size that was rebuilt during a sole survival omitted an acknowledged write](bugs/core-rebuilt-size-omits-pending-write.md)
 - [After a hang of all disks, the last two storage members were retired although their disks had recovered](bugs/core-recovered-disks-are-retired-in-turn.md)
+- [A nearly full store refused writes for which it had space a second later](bugs/core-refusal-precedes-free-space.md)
 - [Appends that a full store refused took space beyond its capacity](bugs/core-refused-appends-take-space.md)
 - [A node with thousands of open, unlinked files is evicted again at every rejoin](bugs/core-rejoin-with-many-orphans-repeats-eviction.md)
 - [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
@@ -433,6 +445,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A healthy SSD hid the faults of another on the same node](bugs/core-striped-disk-hides-faulty-device.md)
 - [A node read as a sole survivor while its peer still changed files](bugs/core-survivor-beside-writable-peer.md)
 - [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
+- [The last node read zeros when its returning peer completed a truncate](bugs/core-survivor-reads-zeros-after-truncate.md)
 - [A read that ends on a sole survivor returns zeros for data that was truncated meanwhile](bugs/core-survivor-reads-zeros-of-truncated-file.md)
 - [A sole survivor showed changes that were later reverted](bugs/core-survivor-shows-uncommitted-changes.md)
 - [A rename that had given `EIO` could take effect later, and replace a newer file](bugs/core-timed-out-rename-replaces-later-file.md)
@@ -444,7 +457,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Mount
 
-- [A write in flight at a daemon's crash can give `EIO`, which the manual did not list](bugs/mount-crash-gives-undocumented-eio.md)
 - [A mapped read hung and raised `SIGBUS` beside another node's writes and truncates](bugs/mount-announced-page-stalls-beside-truncate.md)
 - [A mapped store into a growing file zeroed other nodes' acknowledged writes](bugs/mount-announced-page-zeroes-writes.md)
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
@@ -459,6 +471,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`chown` gives `ESTALE` while `rename` replaces its path](bugs/mount-chown-of-replaced-path-is-stale.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
 - [After a crash of its node, a refused mapping that is read and removed does not fail the job](bugs/mount-crash-forgets-refused-stores.md)
+- [A write in flight at a daemon's crash can give `EIO`, which the manual did not list](bugs/mount-crash-gives-undocumented-eio.md)
 - [`open` with `O_CREAT` gives `ENOENT` while a symlink or FIFO comes and goes at its name](bugs/mount-create-gives-enoent-beside-symlink.md)
 - [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
 - [On a cut-off node, the clean pages that followed a dirty one showed old bytes](bugs/mount-dirty-page-keeps-clean-pages.md)
@@ -484,6 +497,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A reader outside the daemon's PID namespace is not registered](bugs/mount-hidden-reader-is-not-registered.md)
 - [The same `rename` can succeed on several nodes for processes outside the daemons' PID namespaces](bugs/mount-hidden-renames-have-two-winners.md)
 - [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
+- [Disjoint rows of a `numpy.memmap` failed with `EIO`, without a fault](bugs/mount-interleaved-rows-fail.md)
 - [The same `rename` through `io_uring`, or of a 32-bit program, succeeds on several nodes](bugs/mount-io-uring-rename-has-two-winners.md)
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
 - [On a cut-off node, `msync` and `close` of a dirty mapping gave `EIO` 35 s late](bugs/mount-isolated-msync-fails-late.md)
@@ -503,6 +517,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
 - [`rename`, `link` and `mkdir` give `ESTALE` beside renames of the same names](bugs/mount-path-calls-give-estale.md)
 - [After a pause of the daemon, `RWF_APPEND` overwrote another node's appends](bugs/mount-pause-ends-write-inspection.md)
+- [A paused node lost open files that its prefetcher had prepared](bugs/mount-pause-loses-prefetched-open-file.md)
 - [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
 - [The same `rename` of a directory succeeds on several nodes while a process polls the new name](bugs/mount-polled-directory-rename-has-two-winners.md)
 - [A hole that was punched beyond the end erases another node's later write](bugs/mount-punched-hole-zeroes-later-write.md)
@@ -516,6 +531,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A write that failed with `ENOSPC` stays readable on its node](bugs/mount-refused-write-stays-cached.md)
 - [Where `/proc` hides the call, a direct write that fails before its first request truncates the file](bugs/mount-refused-write-truncates-file.md)
 - [After a pause, a node's writable mappings stay stale](bugs/mount-rejoined-node-keeps-stale-mapping.md)
+- [After a pause, a node answered calls while its mappings still had old bytes](bugs/mount-rejoined-node-maps-stale-bytes.md)
 - [The exit of a process with many open files blocks all reads on its node](bugs/mount-release-burst-deadlock.md)
 - [A job succeeds with a result that was copied from a mapping whose writeback had failed](bugs/mount-removal-hides-failed-writeback.md)
 - [The same `rename` succeeds on several nodes](bugs/mount-rename-has-two-winners.md)
@@ -532,6 +548,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A new directory lacked its parent's setgid bit](bugs/mount-setgid-not-inherited.md)
 - [Programs that used a mapping as shared memory across nodes, under shared `flock` locks, lost updates](bugs/mount-shared-memory-under-flock.md)
 - [After a short `writev` on `O_APPEND`, the thread's next writes were dropped](bugs/mount-short-append-drops-next-writes.md)
+- [An append that a fault cut short left no error if its last request had not been sent](bugs/mount-short-append-hides-early-fault.md)
 - [The short count of a large write hid the error of a request that had stored bytes](bugs/mount-short-count-hides-error.md)
 - [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
 - [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
@@ -551,8 +568,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
-- [After an open with `O_TRUNC` beside another node's sync, later syncs left the kernel's size at 0](bugs/mount-truncating-open-loses-later-sizes.md)
 - [Before Enterprise Linux 8.10, a file that is open could show its old bytes after `O_TRUNC`](bugs/mount-truncating-open-keeps-pages.md)
+- [After an open with `O_TRUNC` beside another node's sync, later syncs left the kernel's size at 0](bugs/mount-truncating-open-loses-later-sizes.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
 - [With two members, a mapping never showed a write whose `close` had returned during its node's pause](bugs/mount-two-members-keep-stale-mapping.md)
 - [The watchdog waits for its own mount under a library that replaces `close`](bugs/mount-watchdog-waits-for-its-own-mount.md)
@@ -638,6 +655,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A bring-up that failed because of the umask left its state directory](bugs/operation-umask-leaves-state-directory.md)
 - [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
 - [A daemon of a newer build joined a running store of an older one, and could not serve](bugs/operation-upgraded-daemon-joins-old-store.md)
+- [A warning signal other than `SIGUSR1` or `SIGUSR2` killed the daemons of all nodes](bugs/operation-warning-signal-kills-daemons.md)
 
 ### S3
 
@@ -712,6 +730,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A result that is known to be possibly incomplete is `ok` and verifies](bugs/staging-incomplete-result-verifies.md)
 - [An idle resumed job read the archive without end, beyond `--archive-bandwidth`](bugs/staging-input-comparison-ignores-bandwidth.md)
 - [One node without the input's mount gave COMMAND an empty input](bugs/staging-input-mount-is-missing.md)
+- [Reads of the input keep results and checkpoints from being saved](bugs/staging-input-reads-starve-drain.md)
 - [A relative input symlink that left the staged tree dangled](bugs/staging-input-symlink-leaves-tree.md)
 - [`SIGINT` during the final stage-out named none of the discarded files](bugs/staging-interruption-names-no-file.md)
 - [A kill left the temporary files of a report and a checksum list for good](bugs/staging-kill-leaves-temporary-reports.md)
@@ -723,6 +742,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Non-ASCII names failed in a full or unwritable directory](bugs/staging-name-probe-needs-write-access.md)
 - [An archive that normalizes Unicode merged files](bugs/staging-normalization-collisions.md)
 - [Recovery of an earlier release's journal dropped the warning for a killed writer's file](bugs/staging-old-journal-loses-warning.md)
+- [A job could exit with 143 after `SIGTERM` to the supervisor of one node](bugs/staging-one-signalled-node-fails-job.md)
 - [`recover` brings back deleted files that a dead node had saved, while some result is open again](bugs/staging-open-result-keeps-deleted-files.md)
 - [An archive that ignores case merged files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
 - [An archive outage of 15 minutes discarded the only copy](bugs/staging-outage-discards-results.md)
@@ -756,7 +776,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Two unpublished directories with one name blocked every restart](bugs/staging-reused-directory-name-blocks-restart.md)
 - [A second restart forgot a committed result that a recovery had set aside for its case](bugs/staging-second-restart-forgets-case-collision.md)
 - [A COMMAND that exited with 0 after `SIGTERM` gave exit code 0 and a report that did not verify](bugs/staging-signalled-job-exits-with-0.md)
-- [A job could exit with 143 after `SIGTERM` to the supervisor of one node](bugs/staging-one-signalled-node-fails-job.md)
 - [A slow archive took all of the job's time, and `--fallback-dir` received nothing](bugs/staging-slow-archive-skips-fallback.md)
 - [A slow `fsync` was taken for a hung archive](bugs/staging-slow-fsync-is-taken-for-hang.md)
 - [Stage-in changed the other hard links of a file that it replaced](bugs/staging-stage-in-overwrites-hard-links.md)
@@ -783,6 +802,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Tests that fork fail on one worker of a run, now and then](bugs/tests-forked-children-exit-with-1.md)
 - [A test's guest hangs at boot, now and then](bugs/tests-guest-hangs-at-boot.md)
 - [A guest's boot stalls under QEMU 10 too](bugs/tests-guest-stalls-with-qemu-10.md)
+- [A test waited for ever for a daemon's thread to stop](bugs/tests-pause-waits-for-own-mount.md)
 - [A fixture started daemons under the preload library, which failed with ThreadSanitizer](bugs/tests-preloaded-daemons-under-tsan.md)
 - [Some seeds of `SeededCheckpointTest` miss its bound on the last generation](bugs/tests-seeded-checkpoint-misses-commit-rate.md)
 - [The full test run fails because its own steps starve each other](bugs/tests-starved-by-builds.md)
@@ -830,15 +850,16 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The slowdown of creates since cd7a033](create-rate.md)
 - [One checkpoint for 16,384 processes](create-storm.md)
 - [The data path: threads, polling and what did not help](data-path.md)
+- [The lifetime of a declaration](declaration-lifetime.md)
 - [Links that pass heartbeats but not data](degraded-links.md)
 - [Shared locks under a delegation](delegated-locks.md)
 - [Bypassing the page cache before Linux 6.6](direct-descriptors.md)
 - [Creates and unlinks under the kernel's directory lock](directory-locks.md)
 - [The times of a directory](directory-times.md)
+- [Input that gives up its copies (a design, not built)](evictable-input.md)
 - [The example checks its outputs](example-pipeline.md)
 - [The cost of a call: the event loop, the executor's owner and allocation](executor-ownership.md)
 - [Assumptions about Slurm, Open MPI, FUSE and S3](external-assumptions.md)
-- [Input that gives up its copies (a design, not built)](evictable-input.md)
 - [Failed disks](failed-disks.md)
 - [The stall of a failover](failover-stall.md)
 - [Failure domains](failure-domains.md)
@@ -860,15 +881,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [What became of the testers' leads](leads.md)
 - [Lending receive buffers to clients](lent-reads.md)
 - [Placing data on its writer's node, and reading from backups](local-placement.md)
-- [The main job on 256 machines](main-job-on-256-machines.md)
 - [Many waiters for one lock](lock-queues.md)
 - [Locks and unlinked files of a silent node](lock-revocation.md)
+- [The main job on 256 machines](main-job-on-256-machines.md)
 - [Mapped slabs](mapping-readahead.md)
 - [Membership](membership.md)
 - [Keeping resident memory under `--memory`](memory-budget.md)
+- [Where a merge gets its base](merge-bases.md)
 - [Metadata protocol: holders, rename and locks](metadata-protocol.md)
 - [Continuing without bad nodes](min-nodes.md)
 - [Paths in the mirror](mirrored-paths.md)
+- [When a node's kernel is current](mount-catch-up.md)
 - [A leader without the archive's mount](mount-handover.md)
 - [The mount's wrong answers](mount-wrong-answers.md)
 - [NFS client caches and leases](nfs-caches.md)
@@ -877,7 +900,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The roofline of one daemon](node-roofline.md)
 - [Status, the job summary and the node check](operation.md)
 - [Launchers other than srun and Open MPI](other-launchers.md)
-- [Staging in `mayfly status`](staging-status.md)
 - [Workers that exceed the job's memory](out-of-memory.md)
 - [Overlapped stage-in: pending records at the primaries](overlapped-stage-in.md)
 - [Overlapped stage-out: precopies in one hidden directory](overlapped-stage-out.md)
@@ -911,13 +933,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Objects as files](s3-objects.md)
 - [The S3 server](s3-server.md)
 - [Separate machines](separate-machines.md)
+- [Many processes that write one file](shared-file-storm.md)
 - [The shared-memory client](shared-memory-client.md)
 - [Programs that use a mapping as shared memory](shared-memory-files.md)
-- [Many processes that write one file](shared-file-storm.md)
 - [Writes through shared memory](shared-memory-writes.md)
 - [The whole-cluster simulator](simulator.md)
 - [Eight million small files](small-files.md)
 - [Staging sparse files](sparse-staging.md)
+- [Staging in `mayfly status`](staging-status.md)
 - [Staging: a tree of calls with revocation](staging.md)
 - [Daemons without processor time](starved-daemons.md)
 - [What a node keeps for each of 1,000 peers](state-for-each-peer.md)

@@ -5,6 +5,7 @@ State: open
 - **Found by:** [a review of the changed tests](../changed-tests-seventh-review.md) (a model).
 - **Symptom:** With space for 2.5 generations, the third is never committed. The job names the full archive and fails, and the
   second commit stays whole. A regression: the last release committed each generation.
+  A restart also restores what the program removed after its last marker.
 - **Cause:** [A commit is exactly the declared instant](../checkpoint-contract.md), which has the old and the new generation.
   Both stay until the next commit, whose files are copied before it. The manifest's `retained` entries, which
   [let the old one go first](checkpoint-retained-generation-fills-archive.md), were removed with the inference.

@@ -6,6 +6,7 @@ State: open
 - **Symptom:** Exit code 123 for a complete file. The child of `fork` must close a descriptor of the mapped file, call
   `execve`, and be killed and reaped before the daemon's next look at `/proc`. That takes as long as the time from the
   close to the `execve`.
+  Python's `subprocess` is affected only with `preexec_fn` or the like, or if the daemon may not call `kcmp`.
 - **Cause:** No request shows the `execve`, and a pidfd keeps only the exit status of a reaped process.
 - **Fix:** None.
 - **Test:** The case `late_execve` of `test_killed_subprocess_of_a_mapper_marks_nothing` in

@@ -6,6 +6,7 @@ State: open
 - **Symptom:** The space of a file that the node had open returns only at the restart of that node, or if the file
   is truncated before its unlink. A full store refuses writes meanwhile. After two failures at once it applies to
   [all older files of some shards](../reader-grants.md).
+  It also applies to a file that the node used in its last second.
 - **Cause:** The node may only be paused, and would then lose its open files.
 - **Fix:** None is possible within the store. Up to any moment, the other nodes receive the same messages from a
   dead node as from a paused one, so a rule that frees the file in one case frees it in the other.

@@ -5,6 +5,7 @@ State: open
 - **Found by:** an independent tester (a model).
 - **Symptom:** 1 of 12 runs of 3 s with three readers, under load, while another node rewrote and shortened
   the file.
+  Where calls are hidden, the cached mode and this bug last until Linux 6.17.
 - **Cause:** the kernel zeroes the last page while a reader copies it. Also, the daemon waits until that page
   is unreferenced before it changes the size, but a mapped page never is.
 - **Fix:** for preloaded processes and the C API, whose [descriptors bypass the page cache](../direct-descriptors.md). Open

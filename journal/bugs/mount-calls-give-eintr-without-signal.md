@@ -9,6 +9,10 @@ State: open
   correction](../page-cache-correction.md) under Yama from Linux 6.17.
   For callers outside the daemon's PID namespace, a tester saw over 3,000 consecutive failures of `read` while
   another process wrote back a mapping.
+  Without the preload library it also affects `IORING_OP_FTRUNCATE` after another node's write, and a `write` whose inspection in
+  `/proc` times out three times; the racing `read` can also return a short count. Where calls are hidden, it affects `write` in that
+  race or at the size that its node last saw over another node's unclosed bytes, and `ftruncate` after a failed direct write or to a
+  size that another node has just changed. There, before Linux 6.6, a mapping's last page can raise `SIGBUS` while two nodes truncate the file.
 - **Cause:** the daemon cannot tell whether the kernel has zeroed or dropped the call's page.
 - **Fix:** partial. A `write` takes its zeroed bytes from the caller's memory, and gives `EINTR` only if `/proc`
   hides that. A direct `read` gives it only if a written page of a file that its process maps was replaced or

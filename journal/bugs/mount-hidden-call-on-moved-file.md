@@ -10,6 +10,8 @@ State: open
   [The cases of other kernels are fixed](mount-hard-link-rename-has-two-winners.md).
   `O_PATH` and inotify still get a placeholder if another call keeps the directory locked for 100 ms, or if the filter of
   the kernel's names errs, which becomes likely once a node has looked up a million.
+  With `RENAME_NOREPLACE`, a loser can get `EEXIST` if its call is hidden or the file keeps its name in another directory.
+  Linux 7.3 locks a directory only to invalidate a cached name.
 - **Cause:** The lookup holds the directory's lock, as that of a `rename` does, and `do_mkdirat` and its siblings do not repeat a
   failed lookup of their last component.
 - **Fix:** None. A placeholder is right for these calls, but silently wrong for inotify, and `ENOENT` for `stat`.

@@ -4,6 +4,7 @@ State: open
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** a program that takes a short count for the end of the file, and ignores the result of `close`, sees no error.
+  On a descriptor of the read mount, `close` reports no error either.
 - **Cause:** `fuse_direct_io` ends with `return res > 0 ? res : err`, and `filemap_read` treats a cached read alike. No reply
   to a later request can change the sum of the earlier ones: an invalid reply or an aborted connection only sets `err`.
   A local disk with a bad sector gives the same result.
