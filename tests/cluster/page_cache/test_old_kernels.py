@@ -6,7 +6,7 @@ every `close` takes the inode lock, and before 6.16 a writeback works on a copy 
 
 import pytest
 
-from support.guest import run_in_guest, run_pytest_in_guest
+from support.guest import GUEST_TESTS_DIRECTORY, run_in_guest, run_pytest_in_guest
 from support.system import BIN_DIRECTORY
 
 GUEST_TIMEOUT_SECONDS = 1200  # A guest takes up to 333 s beside the other tests.
@@ -57,6 +57,11 @@ def test_mount_on_an_old_kernel(kernel, tests):
     modules = [f"tests/cluster/{module}" for module in tests]
     run_pytest_in_guest(*modules, "-k", f"not direct_reads and ({selection})", kernel=kernel,
                         timeout_seconds=GUEST_TIMEOUT_SECONDS)
+
+
+def test_readahead_without_a_reference_to_its_inode():
+    run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_readahead.py", kernel="6.12.57",
+                        cpu_count=2, memory_mib=2048)
 
 
 # Its daemon is stopped until the mapper has been reaped, as if it had no processor.

@@ -9,7 +9,10 @@ from pathlib import Path
 
 from .system import REPOSITORY_DIRECTORY
 
-KERNEL_SUITES = {"5.10": "bullseye", "6.1": "bookworm", "6.12": "trixie"}
+KERNEL_SUITES = {"5.10": "bullseye", "6.1": "bookworm", "6.12": "trixie",
+                 "6.12.57": "bookworm-backports"}
+# From the other suites, a guest has the latest kernel.
+PINNED_KERNEL_PACKAGES = {"bookworm-backports": "linux-image-6.12.57+deb12-amd64"}
 # Debian 12's QEMU 7.2 can hang a kernel that patches its code while another processor runs it, as
 # every boot does. That package only supplies the libraries.
 EMULATOR_SUITE = "bookworm-backports"
@@ -57,7 +60,8 @@ def download_kernel_package(suite, directory):
     """Returns the path of the package."""
     options = download_package_list(suite, directory)
     words = run_tool("apt-cache", *options, "depends", "linux-image-amd64").split()
-    run_tool("apt-get", *options, "download", words[words.index("Depends:") + 1], cwd=directory)
+    package = PINNED_KERNEL_PACKAGES.get(suite, words[words.index("Depends:") + 1])
+    run_tool("apt-get", *options, "download", package, cwd=directory)
     return next(directory.glob("linux-image-*.deb"))
 
 

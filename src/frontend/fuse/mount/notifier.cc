@@ -94,11 +94,17 @@ Task<std::vector<bool>> Notifier::drop_entries(uint64_t node, std::vector<std::s
       was_found->push_back(invalidate_entry(device, node, name, 0) == 0);
     return 0;
   };
+  const Credit slot = co_await entry_drop_slots_.acquire(1);
   co_await threads_.run_operation(std::move(notify));
   co_return std::move(*was_found);
 }
 
-bool Notifier::has_inode(FileId file) const { return invalidate_range(device_, {file}) == 0; }
+Task<bool> Notifier::has_inode(FileId file) {
+  PrivateThreads::Operation notify = [device = device_, file] {
+    return invalidate_range(device, {file});
+  };
+  co_return co_await threads_.run_operation(std::move(notify)) == 0;
+}
 
 Task<Result<Page>> Notifier::retrieve_page(FileId file, uint64_t offset) {
   const fuse_notify_retrieve_out request = {.notify_unique = ++last_retrieval_id_,

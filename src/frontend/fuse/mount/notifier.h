@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/condition.h"
+#include "base/credit_pool.h"
 #include "frontend/fuse/mount/kernel_sizes.h"
 #include "frontend/fuse/mount/private_threads.h"
 #include "frontend/fuse/page_cache/kernel_cache.h"
@@ -28,6 +29,8 @@ class Notifier final : public KernelPages {
 
   Task<Status> invalidate_pages(FileRange range, uint64_t minimum_size) override;
   Task<Result<Page>> retrieve_page(FileId file, uint64_t offset) override;
+
+  /// On a mount without OPEN, a caller must have a reference to the inode. See `has_inode`.
   void invalidate_attributes(FileId file) const override;
 
   /// Raises the kernel's size on the calling thread. No READ may lock a page of `file` meanwhile.
@@ -40,8 +43,10 @@ class Notifier final : public KernelPages {
   /// Drops the cached `names` of the directory `node`, and returns whether it has found each.
   Task<std::vector<bool>> drop_entries(uint64_t node, std::vector<std::string> names);
 
-  /// As `invalidate_attributes`. Returns whether the kernel has the inode.
-  bool has_inode(FileId file) const;
+  /// As `invalidate_attributes`, but also for an inode without a reference. Returns whether the
+  /// kernel has the inode. It waits for a running eviction of the inode, which on a mount without
+  /// OPEN waits for the READ requests of a readahead.
+  Task<bool> has_inode(FileId file);
 
   /// Has the changes of this object and of `PrivateFiles`.
   KernelSizes& get_sizes() { return sizes_; }
@@ -66,6 +71,8 @@ class Notifier final : public KernelPages {
   int reply_device_ = -1;
   PrivateThreads threads_;
   PrivateThreads reply_threads_;
+  /// The drop of a name may evict an inode under the directory's lock, for which other drops wait.
+  CreditPool entry_drop_slots_{PrivateThreads::kMaxThreadCount / 4};
   KernelSizes sizes_;
   absl::flat_hash_map<uint64_t, Retrieval*> retrievals_;  ///< By the id in the notification.
   uint64_t last_retrieval_id_ = 0;

@@ -20,6 +20,10 @@ constexpr Duration kMappedLastPageTimeout = 20ms;
 
 constexpr Duration kResizeTimeout = 60s;
 
+/// A notification without a range blocks only while the kernel is evicting its inode.
+constexpr Duration kEvictionProbeInterval = 100ms;
+constexpr Duration kEvictionProbeTimeout = 3s;
+
 int query_size(int descriptor, int flags, uint64_t& size) {
   struct statx status = {};
   const long result =
@@ -67,10 +71,7 @@ Task<Result<ReadResult>> NodePages::read_pages(NodePointer node, uint64_t offset
                         co_await file_system_.measure_attributes(node->file));
     if (node->is_forgotten) co_return Error{EIO};
     get_changes(node).is_outdated = true;
-    const auto lower = [&](int descriptor) {
-      return lower_size(node, descriptor, attributes.size);
-    };
-    CO_RETURN_IF_ERROR(co_await run_with_descriptor(node, std::cref(lower)));
+    CO_RETURN_IF_ERROR(co_await lower_size_for_read(node, attributes.size));
   }
 }
 
@@ -88,14 +89,17 @@ Task<Result<Attributes>> NodePages::revalidate_node(NodePointer node, bool is_ou
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await file_system_.measure_attributes(node->file));
   changes.is_outdated |= has_changed(*node, attributes);
+  if (!std::exchange(changes.is_outdated, false)) co_return attributes;
   // Until the caller of its LOOKUP runs again, the kernel has no inode to update.
-  if (!changes.is_outdated || !notifier_.has_inode(node->id)) co_return attributes;
-  changes.is_outdated = false;
+  if (!co_await notifier_.has_inode(node->id)) {
+    changes.is_outdated = true;
+    co_return attributes;
+  }
   node->validated = attributes;
   const auto update = [&](int descriptor) {
     return update_node(node, descriptor, attributes.size);
   };
-  const Status status = co_await run_with_descriptor(node, std::cref(update));
+  const Status status = co_await open_and_run(node, std::cref(update));
   changes.is_outdated |= !status;
   CO_RETURN_IF_ERROR(status);
   co_return attributes;
@@ -176,6 +180,40 @@ Task<Status> NodePages::lower_size(NodePointer node, int descriptor, uint64_t si
   co_return co_await resize_node(node, descriptor, size);
 }
 
+/// As `lower_size`, but fails if the kernel is evicting the inode. That waits for the caller's
+/// READ, and any use of the inode waits for the eviction. Such a READ is a readahead without a
+/// reader.
+Task<Status> NodePages::lower_size_for_read(NodePointer node, uint64_t size) {
+  ReadNode::Changes& changes = *node->changes;
+  const Credit lock = co_await changes.short_read_mutex.acquire(1);
+  struct State {
+    std::optional<Status> status;
+    Condition finished;
+  };
+  const auto state = std::make_shared<State>();
+  if (!changes.is_probe_pending) {
+    NodeOperation lower = [this, node, size](int descriptor) {
+      return lower_size(node, descriptor, size);
+    };
+    executor_.spawn([](Task<Status> task, std::shared_ptr<State> shared) -> Task<> {
+      shared->status = co_await task;
+      shared->finished.notify_one();
+    }(run_with_descriptor(node, std::move(lower)), state));
+  }
+  while (!state->status && !changes.is_probe_pending) {
+    if (co_await state->finished.wait(executor_.get_time() + kEvictionProbeInterval)) break;
+    co_await wait_with_timeout(executor_, probe_inode(node), kEvictionProbeTimeout);
+  }
+  if (state->status) co_return *state->status;
+  co_return make_error(EIO, "the kernel is evicting inode {} of the read mount", node->file);
+}
+
+Task<> NodePages::probe_inode(NodePointer node) {
+  node->changes->is_probe_pending = true;
+  co_await notifier_.has_inode(node->id);
+  node->changes->is_probe_pending = false;
+}
+
 /// Returns once the kernel has `size`. The resize may go on waiting for page locks. Call it with
 /// `size_mutex`.
 Task<Status> NodePages::resize_node(NodePointer node, int descriptor, uint64_t size) {
@@ -222,7 +260,11 @@ Task<> NodePages::run_resize(NodePointer node, int descriptor, bool is_raised,
 
 /// Passes a descriptor of `threads_` to `operation`, unless the kernel has forgotten the node.
 Task<Status> NodePages::run_with_descriptor(NodePointer node, NodeOperation operation) {
-  if (!notifier_.has_inode(node->id)) co_return {};
+  if (!co_await notifier_.has_inode(node->id)) co_return {};
+  co_return co_await open_and_run(node, std::move(operation));
+}
+
+Task<Status> NodePages::open_and_run(NodePointer node, NodeOperation operation) {
   std::vector names = {fmt::format("{:x}", node->id.value)};
   const auto descriptor = std::make_shared<int>();
   PrivateThreads::Operation open = [root = root_, name = names[0], descriptor] {

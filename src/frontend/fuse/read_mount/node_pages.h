@@ -49,12 +49,15 @@ class NodePages {
   Task<Status> update_node(NodePointer node, int descriptor, uint64_t size);
   Task<Status> drop_last_page(NodePointer node, int descriptor);
   Task<Status> lower_size(NodePointer node, int descriptor, uint64_t size);
+  Task<Status> lower_size_for_read(NodePointer node, uint64_t size);
+  Task<> probe_inode(NodePointer node);
   Task<Status> resize_node(NodePointer node, int descriptor, uint64_t size);
   Task<> run_resize(NodePointer node, int descriptor, bool is_raised,
                     std::shared_ptr<bool> is_finished);
 
   using NodeOperation = std::function<Task<Status>(int descriptor)>;
   Task<Status> run_with_descriptor(NodePointer node, NodeOperation operation);
+  Task<Status> open_and_run(NodePointer node, NodeOperation operation);
   Task<> close_descriptor(NodePointer node, int descriptor);
 
   Executor& executor_;

@@ -108,6 +108,10 @@ class ReadSession final : public ReadMount {
     ClientCharge charge(components_.client_memory);
     charge.set_bytes(kRequestBytes);
     Result<Reply> result = co_await operation;
+    if constexpr (kIsLookup) {
+      // Unlike that of a GETATTR, the caller has no reference to the inode.
+      if (result && result->is_ignored) co_await notifier_.has_inode(result->node_id);
+    }
     components_.executor.post_unlocked(
         [this, request = std::move(request), result = std::move(result)]() mutable {
           if (result) return this->send_reply<kIsLookup>(request, *result);
@@ -119,7 +123,7 @@ class ReadSession final : public ReadMount {
   template <bool kIsLookup, typename Reply>
   void send_reply(FuseRequest& request, const Reply& reply) const {
     if constexpr (std::same_as<Reply, NodeReply>) {
-      if (reply.is_ignored) notifier_.invalidate_attributes(reply.node_id);
+      if (!kIsLookup && reply.is_ignored) notifier_.invalidate_attributes(reply.node_id);
       if (!kIsLookup) return request.send_reply(reply.attributes);
       request.send_reply(EntryReply{
           .attributes = reply.attributes, .node = reply.node_id.value, .is_permanent = true});

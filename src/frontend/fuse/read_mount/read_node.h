@@ -15,6 +15,8 @@ struct ReadNode {
   struct Changes {
     CreditPool update_mutex{1};
     CreditPool size_mutex{1};         ///< Its holder waits for no page lock.
+    CreditPool short_read_mutex{1};   ///< Of `NodePages::lower_size_for_read`.
+    bool is_probe_pending = false;    ///< Without that mutex, it shows an eviction of the inode.
     size_t pending_resize_count = 0;  ///< The kernel may still truncate pages for these.
     bool is_outdated = false;         ///< Whatever `validated` says.
     bool has_mapped_last_page = false;

@@ -123,7 +123,8 @@ Task<> ReadNodes::drop_names_and_wait(NodeList nodes) {
   const TimePoint deadline = executor_.get_time() + kIdleCloseTimeout;
   for (const NodePointer& node : nodes) {
     // Without the inode, its FORGET is in the kernel's queue.
-    if (node->is_forgotten || notifier_.has_inode(node->id)) continue;
+    if (node->is_forgotten) continue;
+    if (co_await notifier_.has_inode(node->id)) continue;
     while (!node->is_forgotten && co_await node_closed_.wait(deadline)) {
     }
   }
