@@ -17,7 +17,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/arena_populator.h"
-#include "base/check.h"
+#include "base/commit_reserve.h"
 #include "base/shared_pages.h"
 #include "base/spinning_mutex.h"
 
@@ -49,14 +49,7 @@ constexpr int64_t kMinPopulationBytes = 16 * kMiB;
 
 std::byte* map_region() {
   constexpr uint64_t kSize = ArenaRegion::kSize;
-  void* mapping = mmap(nullptr, 2 * kSize, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  MAYFLY_CHECK(mapping != MAP_FAILED);
-  auto* start = static_cast<std::byte*>(mapping);
-  const uint64_t padding = (kSize - ArenaRegion::get_offset(start)) % kSize;
-  std::byte* region = start + padding;
-  if (padding > 0) munmap(start, padding);
-  munmap(region + kSize, kSize - padding);
+  std::byte* const region = map_private_region(kSize);
   madvise(region, kSize, MADV_HUGEPAGE);
   madvise(region, kSize, MADV_DONTDUMP);
   std::construct_at(reinterpret_cast<ArenaRegion*>(region));

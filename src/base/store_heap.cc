@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/commit_reserve.h"
 #include "base/page_arena.h"
 #include "base/spinning_mutex.h"
 
@@ -119,12 +120,9 @@ StoreHeap::Chunk* StoreHeap::find_free_chunk(size_t size) {
 }
 
 void StoreHeap::add_region() {
-  void* mapping = mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  MAYFLY_CHECK(mapping != MAP_FAILED);
+  std::byte* const region = regions_.emplace_back(map_private_region(kRegionSize));
   // Otherwise khugepaged would make released pages resident again.
-  madvise(mapping, kRegionSize, MADV_NOHUGEPAGE);
-  std::byte* const region = regions_.emplace_back(static_cast<std::byte*>(mapping));
+  madvise(region, kRegionSize, MADV_NOHUGEPAGE);
   // The zeros at the region's end are the header of an allocated chunk.
   link_chunk(region + kAlignment - kHeaderSize, kRegionSize - kAlignment, /*is_resident=*/false);
 }

@@ -55,6 +55,8 @@ class DataServer {
 
   Status start_serving(MountDescriptors descriptors, const Mount& mount) {
     limit_memory();
+    if (const auto& size = options_.resources.commit_reserve)
+      RETURN_IF_ERROR(create_commit_reserve(*size));
     ASSIGN_OR_RETURN(block_memory_,
                      ipc::SharedMemory::create(
                          "mayfly-blocks", get_shared_page_bytes() + get_budget().block_cache_bytes,

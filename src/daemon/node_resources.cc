@@ -12,6 +12,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/page_arena.h"
 #include "daemon/system.h"
 
 namespace mayfly {
@@ -49,6 +50,15 @@ uint64_t read_cgroup_memory_limit() {
   return limit_bytes;
 }
 
+size_t get_thread_stack_size() {
+  pthread_attr_t attributes;
+  size_t stack_size = 0;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_getstacksize(&attributes, &stack_size);
+  ::pthread_attr_destroy(&attributes);
+  return stack_size;
+}
+
 /// Returns the address space that a daemon maps beyond --memory, and hardly touches: a stack for
 /// each thread, the reservation of each malloc arena, and released pages. RLIMIT_DATA as `resource`
 /// does not count those reservations, which are PROT_NONE.
@@ -58,13 +68,9 @@ uint64_t estimate_unused_address_space(const NodeResources& node, int resource) 
   // The page arena, the store heap and malloc can each hold all of --memory in turn, and release
   // its pages without unmapping them.
   constexpr uint64_t kAllocatorCount = 3;
-  pthread_attr_t attributes;
-  size_t stack_size = 0;
-  ::pthread_attr_init(&attributes);
-  ::pthread_attr_getstacksize(&attributes, &stack_size);
-  ::pthread_attr_destroy(&attributes);
   return (kAllocatorCount - 1) * node.memory_bytes +
-         (kMaxPoolThreadCount + node.thread_count + node.bulk_thread_count) * stack_size +
+         (kMaxPoolThreadCount + node.thread_count + node.bulk_thread_count) *
+             get_thread_stack_size() +
          (resource == RLIMIT_DATA ? 0 : (node.thread_count + 1) * kArenaSize);
 }
 
@@ -84,6 +90,26 @@ Status check_memory_limits(const NodeResources& node) {
   return {};
 }
 
+/// `limit_bytes` is the daemon's share of CommitLimit.
+Result<CommitReserveSize> compute_commit_reserve(const NodeResources& node, uint64_t limit_bytes) {
+  constexpr uint64_t kStartedThreadCount = 32;  // The pools work without further threads.
+  // The kernel keeps up to vm.user_reserve_kbytes from a large process, but not from small ones.
+  constexpr uint64_t kMaxUserReserveBytes = 128 * kMiB;
+  const CommitReserveSize size{
+      .region_bytes = node.memory_bytes + ArenaRegion::kSize,
+      .release_bytes = 64 * kMiB + std::min(node.memory_bytes / 8, kMaxUserReserveBytes)};
+  const uint64_t required_bytes =
+      size.get_total_bytes() + node.budget.block_cache_bytes + node.budget.ipc_bytes +
+      (kStartedThreadCount + node.thread_count + node.bulk_thread_count) * get_thread_stack_size();
+  if (required_bytes <= limit_bytes) return size;
+  return make_error(
+      ENOMEM,
+      "vm.overcommit_memory is 2, and CommitLimit allows {} MiB for each daemon, but "
+      "--memory is {} MiB, and thread stacks (ulimit -s) and reserves need {} MiB more",
+      limit_bytes / kMiB, node.memory_bytes / kMiB,
+      divide_rounding_up(required_bytes - node.memory_bytes, kMiB));
+}
+
 uint32_t count_usable_cores() {
   cpu_set_t cores;
   if (::sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
@@ -98,7 +124,10 @@ Result<HostCapacity> measure_host_capacity(const std::filesystem::path& disk_dir
     return make_system_error(errno, "cannot access " + disk_directory.string());
   }
   const uint64_t physical_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  return HostCapacity{.memory_bytes = std::min(physical_bytes, read_cgroup_memory_limit()),
+  const std::optional<uint64_t> commit_limit_bytes = read_commit_limit();
+  return HostCapacity{.memory_bytes = std::min({physical_bytes, read_cgroup_memory_limit(),
+                                                commit_limit_bytes.value_or(UINT64_MAX)}),
+                      .commit_limit_bytes = commit_limit_bytes,
                       .free_disk_bytes = disk.f_bavail * disk.f_frsize,
                       .is_disk_in_memory = disk.f_type == TMPFS_MAGIC,
                       .core_count = count_usable_cores()};
@@ -130,6 +159,10 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
       std::min(kMaxAllocationCacheBytes, node.memory_bytes / kAllocationCacheDivisor /
                                              (node.thread_count + node.bulk_thread_count));
   RETURN_IF_ERROR(check_memory_limits(node));
+  if (host.commit_limit_bytes) {
+    ASSIGN_OR_RETURN(node.commit_reserve,
+                     compute_commit_reserve(node, *host.commit_limit_bytes / local_node_count));
+  }
   node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,
                                      std::min(node.thread_count, kMaxConnectionCount));
   return node;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/commit_reserve.h"
 #include "daemon/options.h"
 #include "storage/memory_budget.h"
 
@@ -8,6 +9,7 @@ namespace mayfly {
 /// What the job may use of one host.
 struct HostCapacity {
   uint64_t memory_bytes = 0;
+  std::optional<uint64_t> commit_limit_bytes;  ///< See base/commit_reserve.h.
   uint64_t free_disk_bytes = 0;
   bool is_disk_in_memory = false;
   uint32_t core_count = 1;
@@ -17,6 +19,7 @@ struct HostCapacity {
 struct NodeResources {
   uint64_t memory_bytes = 0;
   MemoryBudget budget;
+  std::optional<CommitReserveSize> commit_reserve;
   uint64_t disk_bytes = 0;
   uint32_t thread_count = 1;
   uint32_t bulk_thread_count = 0;

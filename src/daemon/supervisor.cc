@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/commit_reserve.h"
 #include "base/stoppable_sleep.h"
 #include "cluster/membership/leases/exit_notice.h"
 #include "daemon/background_log.h"
@@ -29,6 +30,8 @@ constexpr Duration kStorePollInterval = 1s;
 constexpr Duration kPlanPollInterval = 5s;
 /// Polls are counted, so that a suspension of the job does not end the wait.
 constexpr int kMaxStalledPollCount = 12;
+/// The data process would die with a supervisor whose allocation has failed.
+constexpr uint64_t kCommitReserveBytes = 48 * kMiB;
 
 /// Sends the exit notice of a node's data process in the background.
 class ExitAnnouncement {
@@ -331,6 +334,10 @@ Status run_supervisor(const DaemonOptions& options) {
   }
   start_background_log();
   start_worker_scanner();
+  if (read_commit_limit()) {
+    const Status status = create_commit_reserve({.release_bytes = kCommitReserveBytes});
+    if (!status) spdlog::warn("{}", status.get_error().to_string());
+  }
   if (!options.launch_monitor) {
     spdlog::info("rank {} is ready at {}", options.rank,
                  node->store.nodes[options.rank.value].mount);

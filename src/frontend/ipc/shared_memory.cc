@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "base/commit_reserve.h"
+
 namespace mayfly::ipc {
 
 Result<SharedMemory> SharedMemory::create(const char* name, uint64_t size, ClientAccess access) {
@@ -14,6 +16,9 @@ Result<SharedMemory> SharedMemory::create(const char* name, uint64_t size, Clien
       ::fcntl(descriptor.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
     return make_failure();
   }
+  // At CommitLimit, the first access to a page would raise SIGBUS.
+  if (has_commit_reserve() && ::fallocate(descriptor.get(), 0, 0, static_cast<off_t>(size)) != 0)
+    return make_failure();
   Mapping mapping(descriptor.get(), PROT_READ | PROT_WRITE);
   if (!mapping) return make_failure();
   if (access == ClientAccess::kReadOnly) {

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "base/commit_reserve.h"
 #include "base/planted_bug.h"
 #include "fs/io/chunk_reads.h"
 
@@ -233,6 +234,7 @@ Task<> BlockCache::populate_table() {
 }
 
 Task<uint64_t> BlockCache::suspend_table() {
+  if (has_commit_reserve()) co_return 0;  // At CommitLimit, a removed page would raise SIGBUS.
   is_table_suspended_ = true;
   while (insertion_count_ > 0) co_await sleep_for(1ms);
   std::span<std::byte> memory;

@@ -9,6 +9,7 @@
 
 #include <absl/base/config.h>
 
+#include "base/commit_reserve.h"
 #include "base/units.h"
 
 namespace mayfly {
@@ -168,8 +169,7 @@ void* operator new(size_t size) {
   if (block != nullptr) return block;
   // Whichever thread frees the block takes it for one of the whole size of its class.
   if (size <= mayfly::kMaxCachedSize) size = mayfly::get_class_size(mayfly::get_class_index(size));
-  block = std::malloc(size);
-  if (block == nullptr) throw std::bad_alloc();
+  while ((block = std::malloc(size)) == nullptr) mayfly::recover_from_failed_allocation();
   return block;
 }
 

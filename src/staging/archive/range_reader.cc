@@ -31,9 +31,8 @@ size_t measure_run(std::span<const std::byte> bytes, bool is_zero) {
 
 CopyBuffer::CopyBuffer(size_t size)
     : size_(std::max(align_size(size), kAlignment)),
-      bytes_(static_cast<std::byte*>(std::aligned_alloc(kAlignment, size_)), std::free) {
-  MAYFLY_CHECK(bytes_ != nullptr);
-}
+      bytes_(static_cast<std::byte*>(::operator new(size_, std::align_val_t{kAlignment})),
+             [](void* bytes) { ::operator delete(bytes, std::align_val_t{kAlignment}); }) {}
 
 Status RangeReader::find_next_extent() {
   const ByteRange remainder{extent_.end, end_};

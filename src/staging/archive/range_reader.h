@@ -18,7 +18,7 @@ class CopyBuffer {
 
  private:
   size_t size_;
-  std::unique_ptr<std::byte, decltype(&std::free)> bytes_;
+  std::unique_ptr<std::byte, void (*)(void*)> bytes_;
 };
 
 enum class HoleTrust : uint8_t {

@@ -86,3 +86,8 @@ def test_tasks_are_raised_from_their_start(start_slurm, option):
     with require_success():
         job.wait_for_end()
     assert job.read_output().startswith("1000\n1000\n")
+
+
+@pytest.mark.timeout(1000)
+def test_strict_overcommit():
+    run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_strict_overcommit.py", timeout_seconds=900)
