@@ -153,8 +153,11 @@ class Endpoint {
   /// Returns the totals of all partitions.
   EndpointTraffic get_traffic() const;
 
-  /// See `Transport::take_acknowledged_bytes`.
+  /// See `Transport`.
   uint64_t take_acknowledged_bytes() { return transport_.take_acknowledged_bytes(); }
+  RetransmissionCounts count_echo_retransmissions(NodeId peer) {
+    return transport_.count_echo_retransmissions(peer);
+  }
 
  private:
   enum class FrameKind : uint8_t;

@@ -30,6 +30,11 @@ constexpr uint32_t count_backfill_connections(size_t node_count) {
   return static_cast<uint32_t>(std::clamp<size_t>(node_count / 8, 1, 16));
 }
 
+/// The connections to one peer on `Channel::kControl` and `Channel::kEcho`. All but the first are
+/// opened only for a request whose answer is late, since TCP may be delaying a retransmission.
+inline constexpr uint32_t kControlConnectionCount = 2;
+inline constexpr uint32_t kEchoConnectionCount = 3;
+
 /// Transfers of at least this size set `kBulkFlow` in their flow. A transport keeps them off the
 /// connections and threads that serve small requests.
 inline constexpr uint64_t kMinBulkBytes = 128 * kKiB;
@@ -59,6 +64,16 @@ struct Frame {
 struct Origin {
   NodeId node;
   uint64_t connection_id = 0;
+};
+
+struct RetransmissionCounts {
+  uint64_t sent_bytes = 0;  ///< Without the retransmissions.
+  uint64_t retransmitted_bytes = 0;
+
+  void add_counts(RetransmissionCounts other) {
+    sent_bytes += other.sent_bytes;
+    retransmitted_bytes += other.retransmitted_bytes;
+  }
 };
 
 /// Carries frames between authenticated nodes. Frames may be lost, delayed, duplicated or
@@ -94,6 +109,10 @@ class Transport {
   /// Returns how many sent bytes the peers' machines have acknowledged since the last call. Bytes
   /// of a connection that has closed meanwhile may be missing. It has one caller in a node.
   virtual uint64_t take_acknowledged_bytes() = 0;
+
+  /// Returns the totals of what this node has sent to `peer` on `Channel::kEcho`. They omit what a
+  /// closed connection sent after the last call. It has one caller in a node.
+  virtual RetransmissionCounts count_echo_retransmissions(NodeId peer) = 0;
 };
 
 }  // namespace mayfly

@@ -38,8 +38,9 @@ class SimulatedNetwork::NodeTransport final : public Transport {
     const uint32_t connection_count =
         channel == Channel::kBackfill ? count_backfill_connections(network_.transports_.size()) : 2;
     const uint32_t lane = self_.value * kMaxConnectionCount + flow % connection_count;
-    network_.filter_frame({self_, peer, frame.header.message_type},
-                          lane * kChannelCount + static_cast<uint32_t>(channel), frame);
+    network_.filter_frame(
+        {self_, peer, frame.header.message_type, false, channel, flow % connection_count},
+        lane * kChannelCount + static_cast<uint32_t>(channel), frame);
   }
 
   void send_reply(Origin origin, Frame frame) override {
@@ -55,6 +56,10 @@ class SimulatedNetwork::NodeTransport final : public Transport {
 
   uint64_t take_acknowledged_bytes() override {
     return std::exchange(network_.delivered_bytes_[self_], 0);
+  }
+
+  RetransmissionCounts count_echo_retransmissions(NodeId peer) override {
+    return network_.echo_counts_[{self_, peer}];
   }
 
   void deliver_frame(Origin origin, Frame frame) {
@@ -148,7 +153,7 @@ void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const F
   MAYFLY_CHECK(count_frame_bytes(frame) - frame.body.bytes.size() <= kMaxFramePayloadBytes);
   ++frame_count_;
   if (blocked_links_.contains(link) || simulation_.draw_bool(conditions_.loss_probability)) return;
-  const auto fault_delays = draw_fault_delays(link, frame);
+  const auto fault_delays = draw_fault_delays(link, connection_id, frame);
   if (!fault_delays) return;
   const auto [transmission_time, extra_latency] = *fault_delays;
   const Duration latency =
@@ -169,11 +174,12 @@ void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const F
 }
 
 std::optional<std::pair<Duration, Duration>> SimulatedNetwork::draw_fault_delays(
-    Link link, const Frame& frame) {
+    Link link, uint32_t connection_id, const Frame& frame) {
   const uint64_t byte_count = count_frame_bytes(frame);
   const auto full_packet_count = static_cast<int64_t>(byte_count / LinkFaults::kPacketBytes);
   Duration transmission_time{};
   Duration latency{};
+  RetransmissionCounts counts{.sent_bytes = byte_count};
   for (const auto& [node, faults] : link_faults_) {
     if (node != link.first && node != link.second) continue;
     if (byte_count > (node == link.first ? faults.max_sent_bytes : faults.max_received_bytes)) {
@@ -182,8 +188,14 @@ std::optional<std::pair<Duration, Duration>> SimulatedNetwork::draw_fault_delays
     transmission_time += full_packet_count * faults.packet_time;
     latency += faults.extra_latency;
     for (int64_t index = 0; index <= full_packet_count; ++index) {
-      while (simulation_.draw_bool(faults.packet_loss_probability)) transmission_time += 200ms;
+      while (simulation_.draw_bool(faults.packet_loss_probability)) {
+        transmission_time += 200ms;
+        counts.retransmitted_bytes += byte_count / (full_packet_count + 1);
+      }
     }
+  }
+  if (static_cast<Channel>(connection_id % kChannelCount) == Channel::kEcho) {
+    echo_counts_[link].add_counts(counts);
   }
   return std::pair(transmission_time, latency);
 }

@@ -43,6 +43,9 @@ struct FrameSummary {
   /// `get_message_type<T>()` of the message, or of the request that a reply answers. 0 for probes.
   uint32_t message_type = 0;
   bool is_reply = false;
+  // The connection, except for a reply.
+  Channel channel = Channel::kControl;
+  uint32_t connection_index = 0;
 };
 
 enum class FrameAction : uint8_t { kDeliver, kDrop, kHold };
@@ -107,7 +110,8 @@ class SimulatedNetwork {
   void enqueue_frame(Link link, uint32_t connection_id, const Frame& frame);
   void transmit_frame(Link link, uint32_t connection_id, const Frame& frame);
   /// Returns the faults' transmission time and latency, or nothing if they drop the frame.
-  std::optional<std::pair<Duration, Duration>> draw_fault_delays(Link link, const Frame& frame);
+  std::optional<std::pair<Duration, Duration>> draw_fault_delays(Link link, uint32_t connection_id,
+                                                                 const Frame& frame);
   void schedule_delivery(Link link, uint32_t connection_id, const Frame& frame, Duration delay,
                          bool survives_reset);
 
@@ -122,6 +126,7 @@ class SimulatedNetwork {
   std::map<NodeId, SharedLink> outgoing_links_;
   std::map<NodeId, SharedLink> incoming_links_;
   std::map<NodeId, uint64_t> delivered_bytes_;  ///< By source, until its transport takes them.
+  std::map<Link, RetransmissionCounts> echo_counts_;
   std::set<Link> blocked_links_;
   std::map<Link, uint64_t> reset_counts_;
   std::map<NodeId, uint64_t> first_valid_frames_;

@@ -68,6 +68,17 @@ uint64_t Connection::take_acknowledged_bytes() {
   return byte_count;
 }
 
+RetransmissionCounts Connection::take_retransmission_counts() {
+  const uint64_t sent_bytes = sent_bytes_;
+  if (sent_bytes == 0) return {};  // The socket is final once frames are sent.
+  const RetransmissionCounts previous = taken_counts_;
+  // The segment size can shrink.
+  taken_counts_ = {sent_bytes, std::max(previous.retransmitted_bytes,
+                                        count_retransmitted_bytes(socket_->get()))};
+  return {sent_bytes - previous.sent_bytes,
+          taken_counts_.retransmitted_bytes - previous.retransmitted_bytes};
+}
+
 void Connection::start_outgoing(ConnectionKey key, std::string address, Duration delay) {
   key_ = key;
   thread_->post_after(delay, [self = shared_from_this(), address = std::move(address)] {

@@ -78,6 +78,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// See `Transport::take_acknowledged_bytes`. Call it only if `has_uncounted_bytes`.
   uint64_t take_acknowledged_bytes();
 
+  /// Returns the counts since the last call. Calls must not overlap.
+  RetransmissionCounts take_retransmission_counts();
+
  private:
   using FrameList = absl::InlinedVector<Frame, 1>;
 
@@ -131,7 +134,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   FrameWriter writer_;  ///< Belongs to the flush in progress.
   std::atomic<uint64_t> sent_bytes_ = 0;
-  uint64_t acknowledged_bytes_ = 0;  ///< Belongs to the caller of `take_acknowledged_bytes`.
+  uint64_t acknowledged_bytes_ = 0;    ///< Belongs to the caller of `take_acknowledged_bytes`.
+  RetransmissionCounts taken_counts_;  ///< Belongs to the caller of `take_retransmission_counts`.
 
   std::atomic<bool> is_delivery_check_scheduled_ = false;
 

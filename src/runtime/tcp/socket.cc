@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 
 #include <limits>
+#include <optional>
 
 #include "runtime/tcp/socket_address.h"
 
@@ -41,6 +42,13 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
     return make_system_error(errno, "cannot create a socket");
   }
   return socket;
+}
+
+std::optional<tcp_info> read_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  return info;
 }
 
 msghdr make_message(std::span<const iovec> segments) {
@@ -128,13 +136,16 @@ uint64_t count_unacknowledged_bytes(int socket) {
   return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? static_cast<uint64_t>(byte_count) : 0;
 }
 
+uint64_t count_retransmitted_bytes(int socket) {
+  const tcp_info info = read_tcp_info(socket).value_or(tcp_info{});
+  return uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss;
+}
+
 DeliveryState get_delivery_state(int socket, Duration interval) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  if (count_unacknowledged_bytes(socket) == 0 ||
-      ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-    return DeliveryState::kComplete;
-  }
+  if (count_unacknowledged_bytes(socket) == 0) return DeliveryState::kComplete;
+  const std::optional<tcp_info> found = read_tcp_info(socket);
+  if (!found) return DeliveryState::kComplete;
+  const tcp_info& info = *found;
   // While the peer's window is closed, only probes are sent, and their answers have a rate limit.
   const bool is_answer_due = info.tcpi_unacked > 0 || info.tcpi_probes > 1;
   return is_answer_due && info.tcpi_last_ack_recv * 1ms >= interval ? DeliveryState::kUnanswered

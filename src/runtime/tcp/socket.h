@@ -37,6 +37,9 @@ Result<size_t> receive_bytes(int socket, std::span<const iovec> segments);
 /// Returns how many of the sent bytes the peer's kernel has not acknowledged.
 uint64_t count_unacknowledged_bytes(int socket);
 
+/// Returns the number of retransmitted segments times the current segment size.
+uint64_t count_retransmitted_bytes(int socket);
+
 enum class DeliveryState : uint8_t {
   kComplete,  ///< The peer's kernel has acknowledged every byte.
   kPending,

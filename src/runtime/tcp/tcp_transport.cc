@@ -96,6 +96,24 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     return byte_count;
   }
 
+  RetransmissionCounts count_echo_retransmissions(NodeId peer) override {
+    std::vector<ConnectionPointer> connections;
+    {
+      const std::lock_guard lock(mutex_);
+      for (const ConnectionTable* table : {&outgoing_, &incoming_}) {
+        for (uint8_t index = 0; index < kEchoConnectionCount; ++index) {
+          const auto found = table->find({peer, Channel::kEcho, index});
+          if (found != table->end()) connections.push_back(found->second);
+        }
+      }
+    }
+    RetransmissionCounts& totals = echo_counts_[peer];
+    for (const auto& connection : connections) {
+      totals.add_counts(connection->take_retransmission_counts());
+    }
+    return totals;
+  }
+
  private:
   using ConnectionPointer = std::shared_ptr<Connection>;
   using ConnectionTable = absl::btree_map<ConnectionKey, ConnectionPointer>;
@@ -122,6 +140,8 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   }
 
   uint32_t count_connections(Channel channel) const {
+    if (channel == Channel::kControl) return kControlConnectionCount;
+    if (channel == Channel::kEcho) return kEchoConnectionCount;
     if (channel == Channel::kData) return options_.data_connection_count;
     if (channel == Channel::kBackfill) return count_backfill_connections(peers_.size());
     return channel == Channel::kReplication ? options_.replication_connection_count : 1;
@@ -205,6 +225,8 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   Receiver receiver_;
   Router router_;
   bool is_accepting_ = false;
+  /// Belongs to the caller of `count_echo_retransmissions`.
+  absl::flat_hash_map<NodeId, RetransmissionCounts> echo_counts_;
 
   alignas(64) SpinningMutex mutex_;  ///< Guards the members below between the partitions.
   uint64_t next_connection_id_ = 1;

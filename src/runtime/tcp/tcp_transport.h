@@ -24,7 +24,7 @@ struct TcpTransportOptions {
   Duration stall_timeout = 2500ms;
 
   /// Returns the number of sockets when all connections to and from all peers are open, apart from
-  /// those for backfill, which lead to few peers.
+  /// those for backfill and the further ones for control and echoes, which lead to few peers.
   uint64_t count_sockets() const {
     return 2 * addresses.size() * (3 + 2 * (data_connection_count + replication_connection_count));
   }

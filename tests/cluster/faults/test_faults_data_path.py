@@ -26,16 +26,11 @@ def lose_packets(cluster, rank):
     return cluster.network.lose_packets(rank, percent=20)
 
 
-def throttle_daemon(cluster, rank):
-    return cluster.nodes[rank].throttle_daemon(run_seconds=0.001, stop_seconds=0.2)
-
-
 @pytest.mark.parametrize("degrade_node, rank", [
     (drop_large_packets, NON_VOTER_RANK),
     (drop_large_packets, FIRST_LEADER_RANK),
     (lose_packets, NON_VOTER_RANK),
     (lose_packets, FIRST_LEADER_RANK),
-    (throttle_daemon, NON_VOTER_RANK),
 ])
 def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_node, rank):
     cluster = start_cluster(node_count=NODE_COUNT)
@@ -59,6 +54,31 @@ def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_
     for load in (recording, bulk_writes):
         load.check_stalls(STALL_LIMIT_SECONDS)
     assert cluster.read_evicted_ranks() == [rank]
+
+
+def test_throttled_daemon_gives_up_its_copies_and_serves_its_workers(start_cluster):
+    rank = NON_VOTER_RANK
+    cluster = start_cluster(node_count=NODE_COUNT)
+    other_ranks = cluster.network.get_other_ranks([rank])
+    recording = Recording(cluster)
+    bulk_writes = Recording(cluster, "bulk", other_ranks[:2], workers_per_node=1)
+    recording.wait_for_progress()
+    bulk_writes.wait_for_progress(operation_count=30)
+    cluster.disconnected_ranks.add(rank)
+    with cluster.nodes[rank].throttle_daemon(run_seconds=0.001, stop_seconds=0.2):
+        cluster.wait_until_protected(absent_ranks=[rank])
+        bulk_writes.wait_for_progress(operation_count=30)
+        bulk_writes.stop_workers()
+        time.sleep(OBSERVATION_SECONDS)
+        recording.wait_for_progress(other_ranks)
+        recording.wait_for_progress([rank], operation_count=5)
+    cluster.wait_until_protected()
+    recording.wait_for_progress()
+    recording.check_promises(reader_ranks=[rank, other_ranks[0]])
+    bulk_writes.check_promises()
+    for load in (recording, bulk_writes):
+        load.check_stalls(STALL_LIMIT_SECONDS)
+    assert cluster.read_evicted_ranks() in ([], [rank])
 
 
 @pytest.mark.parametrize("limited_ranks", [[NON_VOTER_RANK], range(NODE_COUNT)],

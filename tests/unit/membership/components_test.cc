@@ -21,6 +21,7 @@ class MockTransport : public Transport {
   MOCK_METHOD(void, disconnect_peer, (NodeId), (override));
   MOCK_METHOD(void, set_address, (NodeId, const std::string&), (override));
   uint64_t take_acknowledged_bytes() override { return 0; }
+  RetransmissionCounts count_echo_retransmissions(NodeId /*peer*/) override { return {}; }
 };
 
 /// A log of three nodes, without consensus.

@@ -46,6 +46,8 @@ class LoadedCluster : public MembershipCluster {
           });
     }
     EXPECT_TRUE(wait_for_all_leases());
+    get_membership(kClient).add_observer(
+        [this](const ViewChange& change, auto) { retirement_count += change.retired.size(); });
   }
 
   void start_client(NodeId client, NodeId server, uint32_t flow = 0) {
@@ -68,8 +70,20 @@ class LoadedCluster : public MembershipCluster {
 
   const View& get_latest_view() { return find_latest_membership().get_view(); }
   uint64_t count_evictions() { return get_latest_view().get_eviction_count(); }
+  uint64_t count_actions() { return count_evictions() + retirement_count; }
+
+  bool wait_for_retirement(NodeId node, Duration timeout, bool is_retired = true) {
+    return run_until([&] { return get_view(kClient).is_retired(node) == is_retired; }, timeout);
+  }
+
+  /// Returns whether `node` has a lease throughout `duration`.
+  bool keeps_lease(NodeId node, Duration duration) {
+    return !run_until([&] { return !get_membership(node).has_lease(); }, duration);
+  }
 
   bool has_waiting_shard() { return get_latest_view().count_shards(ShardState::kWaiting) > 0; }
+
+  uint64_t retirement_count = 0;
 
  private:
   Task<> run_download(NodeId client, NodeId server) {
@@ -93,6 +107,7 @@ struct NamedFaults {
 };
 
 constexpr LinkFaults kReceiveMtu{.max_received_bytes = 1000};
+constexpr LinkFaults kSlowLink{.packet_time = 15ms, .extra_latency = 20ms};
 
 class DegradedLinkTest : public testing::TestWithParam<std::tuple<NamedFaults, NodeId>> {};
 
@@ -118,9 +133,7 @@ INSTANTIATE_TEST_SUITE_P(
     FaultsAndRanks, DegradedLinkTest,
     testing::Combine(testing::Values(NamedFaults{"receive_mtu", kReceiveMtu},
                                      NamedFaults{"send_mtu", {.max_sent_bytes = 1000}},
-                                     NamedFaults{"loss", {.packet_loss_probability = 0.2}},
-                                     NamedFaults{"slow_node",
-                                                 {.packet_time = 15ms, .extra_latency = 20ms}}),
+                                     NamedFaults{"loss", {.packet_loss_probability = 0.2}}),
                      testing::Values(kLeader, kNonVoter)),
     [](const auto& info) {
       return fmt::format("{}_rank{}", std::get<0>(info.param).name, std::get<1>(info.param));
@@ -134,6 +147,178 @@ void check_rule(std::string_view bug, const std::function<bool(LoadedCluster&)>&
     LoadedCluster cluster(options);
     EXPECT_EQ(is_correct(cluster), planted.empty()) << "planted bug: " << planted;
   }
+}
+
+TEST(DataPathTest, SlowNodeIsRetiredOnceAndKeepsItsLease) {
+  for (const NodeId slow : {kLeader, kNonVoter}) {
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      SCOPED_TRACE(fmt::format("node {}, seed {}", slow, seed));
+      LoadedCluster cluster({.seed = seed, .completes_backfills = true});
+      cluster.start_client(kClient, slow);
+      cluster.start_client(slow, {6});
+      cluster.run_for(cluster.get_simulation().get_random_duration(1s, 2s));
+      cluster.get_network().set_link_faults(slow, kSlowLink);
+      ASSERT_TRUE(cluster.wait_for_retirement(slow, kMaxStall));
+      EXPECT_TRUE(cluster.keeps_lease(slow, 60s));
+      EXPECT_EQ(cluster.get_latest_view().count_copies(slow), 0);
+      cluster.get_network().clear_link_faults(slow);
+      EXPECT_TRUE(cluster.wait_for_retirement(slow, kMaxStall, false));
+      EXPECT_EQ(cluster.count_actions(), 1);
+    }
+  }
+}
+
+// The daemons report a whole core, so the rule for starved ones does not apply.
+TEST(DataPathTest, LackOfProcessorTimeEvictsNobody) {
+  for (const Duration period : {50ms, 100ms, 200ms, 400ms, 600ms}) {
+    SCOPED_TRACE(period / 1ms);
+    LoadedCluster cluster({.completes_backfills = true, .are_daemons_busy = true});
+    cluster.get_network().set_conditions({.minimum_latency = 1ms, .maximum_latency = 2ms});
+    for (const NodeId peer : {kClient, NodeId{6}}) {
+      cluster.get_network().set_link_faults(peer, {.packet_time = 1ms});
+      cluster.start_client(peer, kNonVoter);
+      cluster.start_client(kNonVoter, peer);
+    }
+    cluster.get_executor(kNonVoter).set_throttle_period(period);
+    EXPECT_TRUE(cluster.keeps_lease(kNonVoter, 2min));
+    EXPECT_EQ(cluster.count_evictions(), 0);
+    EXPECT_EQ(cluster.retirement_count, cluster.get_latest_view().is_retired(kNonVoter) ? 1 : 0);
+  }
+}
+
+TEST(DataPathTest, LinkWhoseQueueOverflowsWithForeignTrafficEvictsNobody) {
+  LoadedCluster cluster({.completes_backfills = true});
+  cluster.start_client(kClient, kNonVoter);
+  cluster.get_network().set_link_faults(kNonVoter,
+                                        {.packet_loss_probability = 0.1, .extra_latency = 20ms});
+  EXPECT_TRUE(cluster.keeps_lease(kNonVoter, 60s));
+  EXPECT_EQ(cluster.count_actions(), 1);
+}
+
+TEST(DataPathTest, LossesOfTheMeasuringNodeDoNotGetASlowPeerEvicted) {
+  LoadedCluster cluster({.completes_backfills = true});
+  cluster.get_network().set_link_faults({6}, {.packet_loss_probability = 0.08});
+  cluster.get_network().set_link_faults(kNonVoter, {.packet_time = 150ms});
+  cluster.start_client({6}, kNonVoter);
+  EXPECT_TRUE(cluster.keeps_lease(kNonVoter, 2min));
+}
+
+TEST(DataPathTest, SlowLinkEvictsNobody) {
+  check_rule("slow_node_evicted", [](LoadedCluster& cluster) {
+    cluster.start_client(kClient, kNonVoter);
+    cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+    return cluster.keeps_lease(kNonVoter, 30s);
+  });
+}
+
+// An echo takes 5 s, and a small message 0.4 s.
+TEST(DataPathTest, NodeThatIsTooSlowForAnyEchoIsOnlyRetired) {
+  check_rule("late_echo_counts_as_lost", [](LoadedCluster& cluster) {
+    cluster.start_client(kClient, kNonVoter);
+    cluster.get_network().set_link_faults(kNonVoter,
+                                          {.packet_time = 1200ms, .extra_latency = 200ms});
+    return cluster.keeps_lease(kNonVoter, 60s) && cluster.retirement_count == 1;
+  });
+}
+
+TEST(DataPathTest, RetiredNodeIsEvictedOnceItsLinkPassesNoData) {
+  LoadedCluster cluster({.completes_backfills = true});
+  cluster.start_client(kClient, kNonVoter);
+  cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+  ASSERT_TRUE(cluster.wait_for_retirement(kNonVoter, kMaxStall));
+  cluster.run_for(20s);
+  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, kMaxStall));
+}
+
+TEST(DataPathTest, SlowNodeRejoinsRetiredAfterAPause) {
+  check_rule("slow_node_kept_out", [](LoadedCluster& cluster) {
+    cluster.get_executor(kNonVoter).set_paused(true);
+    EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 3s));
+    cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+    cluster.get_executor(kNonVoter).set_paused(false);
+    return cluster.wait_for_all_leases(15s) && cluster.keeps_lease(kNonVoter, 60s) &&
+           cluster.get_latest_view().is_retired(kNonVoter) && cluster.retirement_count == 1;
+  });
+}
+
+TEST(DataPathTest, SlowLeaderResignsWithoutCostingALease) {
+  check_rule("slow_leader_stays", [](LoadedCluster& cluster) {
+    cluster.start_client(kClient, kLeader);
+    cluster.get_network().set_link_faults(kLeader, kSlowLink);
+    EXPECT_TRUE(cluster.keeps_lease(kNonVoter, 20s));
+    bool is_leading = false;
+    cluster.get_network().set_frame_filter([&](const FrameSummary& frame) {
+      is_leading |=
+          frame.source == kLeader && frame.message_type == get_message_type<VoteRequest>();
+      return FrameAction::kDeliver;
+    });
+    cluster.run_for(5s);
+    cluster.get_network().set_frame_filter(nullptr);
+    return !is_leading;
+  });
+}
+
+TEST(DataPathTest, StalledEchoConnectionEvictsNobody) {
+  check_rule("one_echo_connection", [](LoadedCluster& cluster) {
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_stalled = frame.channel == Channel::kData ||
+                              (frame.channel == Channel::kEcho && frame.connection_index == 0);
+      return is_stalled && frame.destination == kNonVoter ? FrameAction::kHold
+                                                          : FrameAction::kDeliver;
+    });
+    cluster.start_client(kClient, kNonVoter);
+    cluster.run_for(30s);
+    return cluster.count_actions() == 0;
+  });
+}
+
+// As under incast, the measuring nodes lose packets on all their paths.
+TEST(DataPathTest, LossesOfTheMeasuringNodesAffectNoOtherNode) {
+  LoadedCluster cluster({.node_count = 24, .completes_backfills = true});
+  const std::set<NodeId> readers = {{6}, {7}};
+  for (const NodeId reader : readers) {
+    cluster.get_network().set_link_faults(reader,
+                                          {.packet_loss_probability = 0.005, .packet_time = 500us});
+    for (NodeId server{8}; server.value < 24; ++server.value) cluster.start_client(reader, server);
+  }
+  cluster.run_for(5min);
+  EXPECT_EQ(cluster.count_actions(), 0);
+}
+
+/// Slows down the links of nodes 6 and 7 in turn, for `duration` each, and ten times in all.
+void move_slow_link(LoadedCluster& cluster, Duration duration) {
+  for (const NodeId node : {NodeId{6}, kNonVoter}) cluster.start_client(kClient, node);
+  for (uint32_t round = 0; round < 10; ++round) {
+    const NodeId node{6 + round % 2};
+    cluster.get_network().set_link_faults(node, kSlowLink);
+    cluster.run_for(duration);
+    cluster.get_network().clear_link_faults(node);
+  }
+}
+
+TEST(SuspicionBudgetTest, SuspectsThatRecoverSoonEndTheActions) {
+  const auto is_correct = [](LoadedCluster& cluster) {
+    move_slow_link(cluster, 12s);
+    return cluster.count_actions() == 2;
+  };
+  check_rule("suspicions_unlimited", is_correct, {.completes_backfills = true});
+}
+
+TEST(SuspicionBudgetTest, LastingFaultsDelayNoEviction) {
+  LoadedCluster cluster({.completes_backfills = true});
+  move_slow_link(cluster, 45s);
+  EXPECT_EQ(cluster.count_actions(), 10);
+  cluster.get_network().set_link_faults({6}, kReceiveMtu);
+  EXPECT_TRUE(cluster.wait_for_eviction({6}, kMaxStall));
+}
+
+TEST(SuspicionBudgetTest, ExhaustedBudgetDelaysAnEvictionByAtMost30Seconds) {
+  LoadedCluster cluster({.completes_backfills = true});
+  for (const Duration duration : {12s, 25s, 35s}) move_slow_link(cluster, duration);
+  cluster.get_network().set_link_faults({6}, kReceiveMtu);
+  EXPECT_FALSE(cluster.wait_for_eviction({6}, kMaxStall));
+  EXPECT_TRUE(cluster.wait_for_eviction({6}, 30s));
 }
 
 TEST(DataPathTest, BadLinkCausesExactlyOneEviction) {
@@ -166,7 +351,7 @@ TEST(DataPathTest, NodeWithASaturatedLinkIsNotEvicted) {
     cluster.get_network().set_link_faults(kNonVoter, {.packet_time = 20ms, .extra_latency = 60ms});
     cluster.start_all_clients(kNonVoter, 2);
     cluster.run_for(60s);
-    return cluster.count_evictions() == 0;
+    return cluster.count_actions() == 0;
   });
 }
 
@@ -183,7 +368,7 @@ TEST(DataPathTest, NodeThatSendsABacklogIsNotEvicted) {
       cluster.start_download({index % kNonVoter.value}, kNonVoter);
     }
     cluster.run_for(14s);
-    return cluster.count_evictions() == 0;
+    return cluster.count_actions() == 0;
   });
 }
 
@@ -219,14 +404,14 @@ TEST(DataPathTest, LossyNodeNearItsPeakRateIsNotEvicted) {
              [](LoadedCluster& cluster) { return !is_busy_lossy_leader_evicted(cluster, 0s); });
 }
 
-// As with 20% loss in Linux, about one echo in six has a retransmission timeout.
-TEST(DataPathTest, LossyNodeIsEvictedAlthoughItsMeanRoundTripIsLow) {
+// About one echo in six has a retransmission timeout.
+TEST(DataPathTest, LossyNodeIsRetiredAlthoughItsMeanRoundTripIsLow) {
   for (const std::string_view bug : {"only_mean_round_trip_counts", "echoes_count_as_load"}) {
     check_rule(bug, [](LoadedCluster& cluster) {
       for (const NodeId client : {NodeId{3}, NodeId{4}, kClient})
         cluster.start_client(client, kNonVoter);
       cluster.get_network().set_link_faults(kNonVoter, {.packet_loss_probability = 0.03});
-      return cluster.wait_for_eviction(kNonVoter, kMaxStall);
+      return cluster.wait_for_retirement(kNonVoter, kMaxStall) && cluster.count_evictions() == 0;
     });
   }
 }
@@ -239,7 +424,7 @@ TEST(DataPathTest, LoadOnAllLinksEvictsNobody) {
     }
     cluster.start_all_clients(kNonVoter);
     cluster.run_for(120s);
-    return cluster.count_evictions() == 0;
+    return cluster.count_actions() == 0;
   });
 }
 
@@ -261,7 +446,7 @@ TEST(DataPathTest, ShortDegradationEvictsNobody) {
   cluster.run_for(4s);
   cluster.get_network().clear_link_faults(kNonVoter);
   cluster.run_for(20s);
-  EXPECT_EQ(cluster.count_evictions(), 0);
+  EXPECT_EQ(cluster.count_actions(), 0);
 }
 
 TEST(DataPathTest, LossyNodeWithAStalledConnectionDoesNotGetItsPeerEvicted) {

@@ -80,17 +80,19 @@ TEST(StarvationTest, PunctualTimersOfAnIdleDaemonDoNotReinstateIt) {
   });
 }
 
-TEST(StarvationTest, NodeThatHasLostItsLeaseRejoinsOnlyAfterItsRecovery) {
+TEST(StarvationTest, NodeThatHasLostItsLeaseTakesCopiesOnlyAfterItsRecovery) {
   check_rule("starved_node_rejoins", [](ThrottledCluster& cluster) {
     cluster.expected_eviction_count = 1;
     cluster.throttle_node(kNonVoter, 3s);
     cluster.run_for(30s);
     cluster.throttle_node(kNonVoter, 10ms);
-    cluster.run_for(30s);
-    const bool is_member = cluster.get_view(kObserver).is_member(kNonVoter);
+    const View& view = cluster.get_view(kObserver);
+    const bool takes_copies =
+        cluster.run_until([&] { return view.is_storage_member(kNonVoter); }, 30s);
+    EXPECT_TRUE(cluster.wait_for_all_leases(1s));
     cluster.throttle_node(kNonVoter, 0s);
-    EXPECT_TRUE(cluster.wait_for_all_leases(15s));
-    return !is_member;
+    EXPECT_TRUE(cluster.run_until([&] { return view.is_storage_member(kNonVoter); }, 15s));
+    return !takes_copies;
   });
 }
 

@@ -66,6 +66,22 @@ TEST(DomainLossTest, BackupsLeaveTheirPrimarysDomainOnceOthersHaveRejoined) {
   expect_files(cluster, file_count);
 }
 
+TEST(DomainLossTest, FailedDiskBesideASilentDomainLeavesEveryShardACopy) {
+  const auto count_waiting_shards = [] {
+    TestCluster cluster(make_options(3, 2));
+    cluster.run_for(1s);
+    for (const uint32_t rank : {2, 3}) cluster.crash_node({rank}, /*announces_exit=*/false);
+    SimulatedNode& node = cluster.get_node({5});
+    node.get_executor().post(
+        [&node] { node.get_membership().report_disk_health({DiskState::kFailed}); });
+    cluster.run_for(3s);
+    EXPECT_TRUE(cluster.get_latest_view().is_retired({5}));
+    return cluster.get_latest_view().count_shards(ShardState::kWaiting);
+  };
+  EXPECT_EQ(count_waiting_shards(), 0);
+  EXPECT_GT(run_with_bug("retirement_precedes_eviction", count_waiting_shards), 0);
+}
+
 TEST(DomainLossTest, ExitNoticesOfALargeDomainArriveAtTheFirstAttempt) {
   ClusterOptions options = make_options(3, 20);
   options.shard_count = options.node_count;

@@ -13,11 +13,12 @@ constexpr Duration kStarvedRejoinDelay = 30s;
 
 }  // namespace
 
-ChangePlanner::Term::Term(const MembershipContext& context, RejoinVerifier& verifier)
+ChangePlanner::Term::Term(const MembershipContext& context, RejoinVerifier& verifier,
+                          SuspicionBudget& budget)
     : leases(context.view.get_node_count(), context.options.lease_duration,
              context.executor.get_time()),
       links(context.view, leases),
-      suspects(context, leases, links, verifier),
+      suspects(context, leases, links, verifier, budget),
       disks(context.view),
       processors(context.view) {}
 
@@ -30,7 +31,7 @@ ChangePlanner::ChangePlanner(MembershipContext& context)
       [this](NodeId reporter, DegradedPathReport report) {
         if (term_ && context_.leader_tracker.get_leader() == context_.self &&
             context_.view.get_lease_id(report.peer) == report.peer_lease_id) {
-          term_->links.record_degraded_path(reporter, report.peer);
+          term_->links.record_degraded_path(reporter, report);
         }
       });
   context_.endpoint.handle_messages<RelayedRenewal>([this](NodeId, RelayedRenewal renewal) {
@@ -41,7 +42,7 @@ ChangePlanner::ChangePlanner(MembershipContext& context)
 }
 
 void ChangePlanner::start_term(Duration min_lease_age) {
-  term_.emplace(context_, verifier_);
+  term_.emplace(context_, verifier_, budget_);
   const NodeId previous_leader = context_.leader_tracker.get_leader();
   if (previous_leader == context_.self) return;
   // Its silence counts against it alone, since the others could not renew. Any silence beyond the
@@ -73,10 +74,13 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
   if (view.get_member_count() > kMinMemberCount) revoke_leases(requests);
   ViewChange change;
   term_->suspects.plan_change(change);
+  absl::btree_set<NodeId> slow_joiners;
   for (const auto& [node, request] : requests) {
-    if (can_join(node, request)) {
+    const PathState state = classify_join(node, request);
+    if (state != PathState::kUnverified) {
       change.joined.push_back({node, request.incarnation, request.address, request.domain_id});
     }
+    if (state == PathState::kSlow && !view.is_retired(node)) slow_joiners.insert(node);
     std::ranges::copy_if(request.synced, std::back_inserter(change.synced),
                          [&](ShardReport report) { return view.can_apply_synced(report); });
     std::ranges::copy_if(request.merged, std::back_inserter(change.merged),
@@ -91,6 +95,9 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
   std::ranges::copy_if(change.evicted, std::back_inserter(change.exited),
                        [&](NodeId node) { return context_.processes.has_exited(node); });
   if (!is_bug_planted("quorum_needs_joined_nodes")) limit_joins(change, responsive_voters);
+  for (const JoinedNode& joined : change.joined) {
+    if (slow_joiners.contains(joined.node)) change.retired.push_back(joined.node);
+  }
   return change;
 }
 
@@ -110,11 +117,17 @@ void ChangePlanner::record_change(const ViewChange& change) {
   for (const NodeId node : change.evicted) {
     backoff_.record_eviction(node, context_.executor.get_time());
   }
+  for (const JoinedNode& joined : change.joined) {
+    if (context_.view.is_storage_member(joined.node)) {
+      budget_.record_recovery(joined.node, context_.executor.get_time());
+    }
+  }
   if (!term_) return;
+  for (const NodeId node : change.reinstated) term_->disks.clear_health(node);
   for (const JoinedNode& joined : change.joined) {
     term_->leases.reset_lease(joined.node);
     term_->links.record_report(joined.node, {});
-    term_->disks.record_health(joined.node, {});
+    term_->disks.clear_health(joined.node);
     term_->processors.record_health(joined.node, {});
   }
   // The last members cannot be evicted, so a revocation would never end.
@@ -136,14 +149,41 @@ void ChangePlanner::plan_retirements(ViewChange& change, const RenewalRequests& 
     if (!view.is_member(node) || request.lease_id != view.get_lease_id(node)) continue;
     term_->disks.record_health(node, request.disk_health);
     term_->processors.record_health(node, request.processor_health);
-    if (view.is_retired(node) && has_caught_up(node, request) &&
-        request.disk_health.state == DiskState::kHealthy && !request.processor_health.is_starved)
-      change.reinstated.push_back(node);
+    if (!view.is_retired(node) || request.processor_health.is_starved) continue;
+    // A retired node probes its disk for 30 s, so the budget cannot wait for its reinstatement.
+    const bool is_disk_healthy = request.disk_health.state == DiskState::kHealthy;
+    if ((is_disk_healthy || verifier_.has_witness(node)) &&
+        verifier_.poll_verification(node) == PathState::kHealthy) {
+      budget_.record_recovery(node, context_.executor.get_time());
+      if (is_disk_healthy && has_caught_up(node, request)) change.reinstated.push_back(node);
+    }
   }
-  std::optional<NodeId> node = term_->disks.select_node_to_retire();
-  if (!node) node = term_->processors.select_node_to_retire();
-  if (node) change.retired.push_back(*node);
+  slow_node_.reset();
+  const std::optional<NodeId> disk_node = term_->disks.select_node_to_retire();
+  const std::optional<NodeId> starved_node = term_->processors.select_node_to_retire();
+  const std::optional<Suspect> suspect = term_->suspects.select_slow_node();
+  if (!disk_node && !starved_node && !suspect) {
+    term_->retirement_request_time.reset();
+  } else if (poll_member_renewals()) {
+    if (!disk_node) slow_node_ = starved_node ? *starved_node : suspect->node;
+    change.retired.push_back(disk_node ? *disk_node : *slow_node_);
+    if (suspect && slow_node_ == suspect->node) term_->suspects.record_action(*suspect);
+  }
   change.resumes_withdrawal = view.is_withdrawal_deferred();
+}
+
+/// A retirement withdraws a copy of each of the node's shards. If the other holder is dead but not
+/// yet evicted, that was the last one.
+bool ChangePlanner::poll_member_renewals() {
+  std::optional<Duration>& request_time = term_->retirement_request_time;
+  if (!request_time) request_time = term_->leases.get_service_time();
+  const bool are_all_alive = std::ranges::all_of(context_.view.get_members(), [&](NodeId node) {
+    return term_->leases.has_requested_after(node, *request_time) &&
+           term_->leases.is_responsive(node) && !context_.processes.has_exited(node);
+  });
+  if (!are_all_alive && !is_bug_planted("retirement_precedes_eviction")) return false;
+  request_time.reset();
+  return true;
 }
 
 std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
@@ -185,25 +225,26 @@ bool ChangePlanner::has_caught_up(NodeId node, const RenewalRequest& request) co
   return request.epoch == view.get_epoch() && request.incarnation >= view.get_incarnation(node);
 }
 
-bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) {
+PathState ChangePlanner::classify_join(NodeId node, const RenewalRequest& request) {
+  using enum PathState;
   const View& view = context_.view;
-  if (view.is_member(node) || !has_caught_up(node, request)) return false;
+  const TimePoint now = context_.executor.get_time();
+  if (view.is_member(node) || !has_caught_up(node, request)) return kUnverified;
   const bool has_failed_link = std::ranges::any_of(request.unreachable_peers, [&](NodeId peer) {
     return view.is_member(peer) && term_->leases.is_renewing(peer);
   });
-  if (view.is_awaited(node)) return true;
-  if (has_failed_link || !backoff_.can_rejoin(node, context_.executor.get_time())) return false;
+  if (view.is_awaited(node)) return kHealthy;
+  if (has_failed_link || !backoff_.can_rejoin(node, now)) return kUnverified;
   // It would pass the measurement while it is idle, and lose its lease again under load. A
   // retired node gets no such load, and its applications need the lease.
-  const bool may_be_starved =
-      view.is_retired(node) &&
-      backoff_.can_rejoin(node, context_.executor.get_time(), kStarvedRejoinDelay);
-  if (!may_be_starved && term_->processors.is_outlier(request.processor_health) &&
-      !is_bug_planted("starved_node_rejoins")) {
-    return false;
-  }
+  const bool is_starved = term_->processors.is_outlier(request.processor_health) &&
+                          !is_bug_planted("starved_node_rejoins");
+  if (is_starved && !backoff_.can_rejoin(node, now, kStarvedRejoinDelay)) return kUnverified;
   // The members learn the address of a new incarnation only from its join.
-  return request.incarnation != view.get_incarnation(node) || verifier_.poll_verification(node);
+  const PathState state = request.incarnation != view.get_incarnation(node)
+                              ? kHealthy
+                              : verifier_.poll_verification(node);
+  return is_starved ? std::min(state, kSlow) : state;
 }
 
 }  // namespace mayfly

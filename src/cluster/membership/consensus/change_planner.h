@@ -36,31 +36,40 @@ class ChangePlanner {
   /// one if that `node` cannot join. It needs no term.
   ViewChange plan_replacement(NodeId node, const RenewalRequest& request) const;
 
+  /// Returns whether the last planned change retires `node` for a slow daemon or data path.
+  bool is_retired_for_slowness(NodeId node) const { return slow_node_ == node; }
+
  private:
   /// The state of one uninterrupted leadership.
   struct Term {
-    Term(const MembershipContext& context, RejoinVerifier& verifier);
+    Term(const MembershipContext& context, RejoinVerifier& verifier, SuspicionBudget& budget);
 
     LeaseTable leases;
     LinkMonitor links;
     SuspectEvictor suspects;
     DiskTable disks;
     ProcessorTable processors;
+    std::optional<Duration> retirement_request_time;  ///< Since when one is due, in service time.
   };
 
   void record_change(const ViewChange& change);
   void revoke_leases(const RenewalRequests& requests);
   std::vector<NodeId> select_evictions(size_t max_count) const;
   void plan_retirements(ViewChange& change, const RenewalRequests& requests);
+  /// Returns whether every member has asked for a renewal since a retirement became due.
+  bool poll_member_renewals();
   void limit_joins(ViewChange& change, absl::btree_set<NodeId> responsive_voters) const;
   bool has_caught_up(NodeId node, const RenewalRequest& request) const;
-  bool can_join(NodeId node, const RenewalRequest& request);
+  /// Returns `kUnverified` if `node` cannot join now.
+  PathState classify_join(NodeId node, const RenewalRequest& request);
 
   MembershipContext& context_;
   const TimePoint startup_deadline_;
   RejoinBackoff backoff_;
   RejoinVerifier verifier_{context_};
+  SuspicionBudget budget_;
   std::optional<Term> term_;
+  std::optional<NodeId> slow_node_;
 };
 
 }  // namespace mayfly

@@ -12,6 +12,8 @@ namespace {
 // so that competing candidates separate.
 constexpr Duration kMinRoundPause = 10ms;
 constexpr Duration kMaxRoundPause = 30ms;
+/// Covers the election timeouts of the next two voters.
+constexpr Duration kResignationDuration = kElectionTimeout + 4 * kHeartbeatInterval;
 
 void log_change(const ViewChange& change, Epoch epoch) {
   for (const NodeId node : change.evicted) {
@@ -19,7 +21,7 @@ void log_change(const ViewChange& change, Epoch epoch) {
   }
   for (const NodeId node : change.retired) {
     spdlog::warn(
-        "node {} is retired in epoch {}: its disk has failed or is slow, or its daemon is starved",
+        "node {} is retired in epoch {}: its disk has failed, or its disk, daemon or link is slow",
         node, epoch);
   }
   for (const NodeId node : change.reinstated) {
@@ -107,7 +109,8 @@ Task<> Leader::run_rounds() {
   Executor& executor = context_.executor;
   while (true) {
     while (!context_.log.can_vote()) co_await round_requested_.wait();
-    const TimePoint election_time = context_.leader_tracker.get_election_time(context_.self);
+    const TimePoint election_time =
+        std::max(context_.leader_tracker.get_election_time(context_.self), resignation_end_);
     if (executor.get_time() < election_time) {
       co_await round_requested_.wait(election_time);
       continue;
@@ -150,7 +153,14 @@ Task<> Leader::serve_batch() {
     change = planner_.plan_change(batch->requests, consensus_.get_responsive_voters());
   }
   batch->completed.notify_all();
-  if (!change.is_empty() && consensus_.is_prepared()) co_await publish_change(change);
+  if (change.is_empty() || !consensus_.is_prepared()) co_return;
+  co_await publish_change(change);
+  // All renewals wait for the leader. If no other voter takes over meanwhile, this one goes on.
+  if (planner_.is_retired_for_slowness(context_.self) && context_.view.is_retired(context_.self) &&
+      !is_bug_planted("slow_leader_stays")) {
+    resignation_end_ = context_.executor.get_time() +
+                       get_timeout_factor(context_.view.get_node_count()) * kResignationDuration;
+  }
 }
 
 Task<> Leader::publish_change(const ViewChange& change) {

@@ -39,6 +39,7 @@ class Leader {
   ChangePlanner planner_;
   Epoch term_epoch_;  ///< The planner accounts for all leases granted before this epoch.
   std::shared_ptr<Batch> open_batch_ = std::make_shared<Batch>();
+  TimePoint resignation_end_ = TimePoint::min();  ///< Until then, this node runs no round.
   bool is_round_requested_ = false;
   Condition round_requested_;
 };

@@ -18,6 +18,11 @@ bool may_retire_outlier(const View& view) {
   return retired_count < std::max(1U, view.get_member_count() / 4);
 }
 
+void DiskTable::record_health(NodeId node, DiskHealth health) {
+  DiskHealth& recorded = disks_[node];
+  if (recorded.state != DiskState::kFailed || !view_.can_retire(node)) recorded = health;
+}
+
 std::optional<NodeId> DiskTable::select_node_to_retire() const {
   std::optional<std::pair<NodeId, DiskHealth>> worst;
   for (const auto& [node, health] : disks_) {

@@ -18,7 +18,9 @@ class DiskTable {
  public:
   explicit DiskTable(const View& view) : view_(view) {}
 
-  void record_health(NodeId node, DiskHealth health) { disks_[node] = health; }
+  /// A failure stays recorded until `node` is retired, or cannot be.
+  void record_health(NodeId node, DiskHealth health);
+  void clear_health(NodeId node) { disks_[node] = {}; }
 
   /// Returns a storage member that should be retired now.
   std::optional<NodeId> select_node_to_retire() const;

@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "cluster/membership/factory.h"
+#include "cluster/membership/health/disk_table.h"
 #include "cluster/placement/backup_selector.h"
 
 namespace mayfly {
@@ -17,6 +18,8 @@ constexpr Duration kMaxCongestionDuration = 20s;
 /// Lets the other reports of a congestion arrive before the first one counts.
 constexpr Duration kMinPathReportAge = 400ms;
 constexpr Duration kPathReportLifetime = 2s;
+/// Calls wait for an eviction, so it must precede the default I/O timeout.
+constexpr Duration kMaxEvictionDelay = 30s;
 
 }  // namespace
 
@@ -41,21 +44,24 @@ void LinkMonitor::record_report(NodeId reporter, std::span<const NodeId> unreach
   reports_[reporter] = std::move(current);
 }
 
-void LinkMonitor::record_degraded_path(NodeId reporter, NodeId peer) {
+void LinkMonitor::record_degraded_path(NodeId reporter, const DegradedPathReport& report) {
   const Duration now = leases_.get_service_time();
-  path_reports_.try_emplace({peer, reporter}, ReportPeriod{now}).first->second.end_time = now;
+  ReportPeriod& period =
+      path_reports_.try_emplace({report.peer, reporter}, ReportPeriod{now}).first->second;
+  period.end_time = now;
+  period.has_failed = report.has_failed;
 }
 
-bool LinkMonitor::evaluate_reports() {
+bool LinkMonitor::evaluate_reports(Duration delay) {
   const Duration now = leases_.get_service_time();
   if (now < next_evaluation_time_) return false;
   next_evaluation_time_ = now + get_timeout_factor(view_.get_node_count()) * kEvaluationInterval;
-  evaluate_failed_links();
-  evaluate_degraded_paths();
+  evaluate_failed_links(std::min(delay, kMaxEvictionDelay));
+  evaluate_degraded_paths(delay);
   return true;
 }
 
-void LinkMonitor::evaluate_failed_links() {
+void LinkMonitor::evaluate_failed_links(Duration delay) {
   const Duration now = leases_.get_service_time();
   reported_peers_.clear();
   failed_peers_.clear();
@@ -64,7 +70,7 @@ void LinkMonitor::evaluate_failed_links() {
       if (!is_renewing(reporter) || !is_renewing(peer)) continue;
       reported_peers_[reporter].insert(peer);
       reported_peers_[peer].insert(reporter);
-      if (now - failure_time < kMinFailureDuration) continue;
+      if (now - failure_time < kMinFailureDuration + delay) continue;
       failed_peers_[reporter].insert(peer);
       failed_peers_[peer].insert(reporter);
     }
@@ -73,47 +79,61 @@ void LinkMonitor::evaluate_failed_links() {
   if (now - congestion_end_time_ < kMinFailureDuration) failed_peers_.clear();
 }
 
-void LinkMonitor::evaluate_degraded_paths() {
+void LinkMonitor::evaluate_degraded_paths(Duration delay) {
   const Duration now = leases_.get_service_time();
   absl::erase_if(path_reports_, [&](const auto& entry) {
     const auto [peer, reporter] = entry.first;
     return now - entry.second.end_time >= kPathReportLifetime || !view_.is_member(peer) ||
            !view_.is_member(reporter);
   });
-  path_reporters_.clear();
+  failed_path_reporters_.clear();
+  slow_path_reporters_.clear();
   absl::btree_set<NodeId> reported_nodes;
+  for (const auto& [path, period] : path_reports_) reported_nodes.insert(path.first);
+  if (reported_nodes.size() > kMaxFaultyNodeCount) return;
   for (const auto& [path, period] : path_reports_) {
     const auto [peer, reporter] = path;
-    reported_nodes.insert(peer);
-    if (now - period.start_time >= kMinPathReportAge && is_renewing(reporter)) {
-      path_reporters_[peer].insert(reporter);
-    }
+    const Duration min_age =
+        kMinPathReportAge + (period.has_failed ? std::min(delay, kMaxEvictionDelay) : delay);
+    if (now - period.start_time < min_age || !is_renewing(reporter)) continue;
+    (period.has_failed ? failed_path_reporters_ : slow_path_reporters_)[peer].insert(reporter);
   }
-  if (reported_nodes.size() > kMaxFaultyNodeCount) path_reporters_.clear();
 }
 
 std::optional<Suspect> LinkMonitor::select_suspect(NodeId leader) const {
+  const auto is_eligible = [this](NodeId node) { return is_evictable(node); };
   // Recent failures count too, because the links of one faulty node are not reported at once.
-  for (const auto& [confirmed, reported] :
-       {std::tie(failed_peers_, reported_peers_), std::tie(path_reporters_, path_reporters_)}) {
-    const auto count_links = [&](NodeId node) {
-      return reported.contains(node) ? reported.at(node).size() : 0;
-    };
-    std::vector<Suspect> suspects;
-    for (const auto& [node, peers] : confirmed) {
-      // If the faulty node must stay, its healthy peers are not evicted in its place.
-      const NodeId witness = std::ranges::min(peers, {}, count_links);
-      if (count_links(node) >= count_links(witness) && is_evictable(node)) {
-        suspects.push_back({node, witness});
-      }
-    }
-    if (suspects.empty()) continue;
-    return std::ranges::max(suspects, {}, [&](Suspect suspect) {
-      const NodeId node = suspect.node;
-      return std::tuple(count_links(node), node != leader, view_.get_lease_id(node), node);
-    });
+  if (const auto suspect = select_worst_node(failed_peers_, reported_peers_, leader, is_eligible)) {
+    return suspect;
   }
-  return std::nullopt;
+  return select_worst_node(failed_path_reporters_, failed_path_reporters_, leader, is_eligible);
+}
+
+std::optional<Suspect> LinkMonitor::select_slow_node(NodeId leader) const {
+  if (!may_retire_outlier(view_)) return std::nullopt;
+  return select_worst_node(slow_path_reporters_, slow_path_reporters_, leader,
+                           [this](NodeId node) { return view_.can_retire(node); });
+}
+
+std::optional<Suspect> LinkMonitor::select_worst_node(
+    const PeerSets& confirmed, const PeerSets& reported, NodeId leader,
+    absl::FunctionRef<bool(NodeId)> is_eligible) const {
+  const auto count_links = [&](NodeId node) {
+    return reported.contains(node) ? reported.at(node).size() : 0;
+  };
+  std::vector<Suspect> suspects;
+  for (const auto& [node, peers] : confirmed) {
+    // If the faulty node must stay, its healthy peers are not selected in its place.
+    const NodeId witness = std::ranges::min(peers, {}, count_links);
+    if (count_links(node) >= count_links(witness) && is_eligible(node)) {
+      suspects.push_back({node, witness});
+    }
+  }
+  if (suspects.empty()) return std::nullopt;
+  return std::ranges::max(suspects, {}, [&](Suspect suspect) {
+    const NodeId node = suspect.node;
+    return std::tuple(count_links(node), node != leader, view_.get_lease_id(node), node);
+  });
 }
 
 bool LinkMonitor::is_evictable(NodeId node) const {
@@ -124,12 +144,14 @@ bool LinkMonitor::can_replicate(NodeId primary, NodeId backup) const {
   const auto contains_primary = [&](const PeerSets& sets) {
     return sets.contains(backup) && sets.at(backup).contains(primary);
   };
-  return !contains_primary(failed_peers_) && !contains_primary(path_reporters_);
+  return !contains_primary(failed_peers_) && !contains_primary(failed_path_reporters_) &&
+         !contains_primary(slow_path_reporters_);
 }
 
 std::vector<BackupReplacement> LinkMonitor::select_backup_replacements() const {
   std::vector<BackupReplacement> replacements;
-  if ((failed_peers_.empty() && path_reporters_.empty()) || is_bug_planted("stuck_backup_kept")) {
+  if ((failed_peers_.empty() && failed_path_reporters_.empty() && slow_path_reporters_.empty()) ||
+      is_bug_planted("stuck_backup_kept")) {
     return replacements;
   }
   for (ShardId shard; shard.value < view_.get_shard_count(); ++shard.value) {
@@ -138,8 +160,9 @@ std::vector<BackupReplacement> LinkMonitor::select_backup_replacements() const {
     const std::vector<CopyId> fallback_copies = view_.get_fallback_copies(shard);
     for (const NodeId node : BackupSelector(view_, 1).rank_nodes(primary.node, fallback_copies)) {
       const BackupReplacement replacement{{shard, view_.get_epoch()}, node};
-      if (can_replicate(primary.node, node) && !path_reporters_.contains(node) &&
-          is_renewing(node) && view_.can_apply_replaced(replacement)) {
+      if (can_replicate(primary.node, node) && !failed_path_reporters_.contains(node) &&
+          !slow_path_reporters_.contains(node) && is_renewing(node) &&
+          view_.can_apply_replaced(replacement)) {
         replacements.push_back(replacement);
         break;
       }

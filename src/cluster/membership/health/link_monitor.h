@@ -4,13 +4,15 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
+#include "cluster/membership/health/path_messages.h"
 #include "cluster/membership/leases/lease_table.h"
 #include "cluster/placement/view.h"
 
 namespace mayfly {
 
-/// A node to evict for its links.
+/// A node to evict or retire for its links.
 struct Suspect {
   NodeId node;
   NodeId witness;  ///< The other end of one of those links.
@@ -36,15 +38,19 @@ class LinkMonitor {
   void record_report(NodeId reporter, std::span<const NodeId> unreachable_peers);
 
   /// The report expires unless it is repeated.
-  void record_degraded_path(NodeId reporter, NodeId peer);
+  void record_degraded_path(NodeId reporter, const DegradedPathReport& report);
 
   /// Evaluates the reports, at a limited rate. Returns whether it did; the next methods then apply.
-  bool evaluate_reports();
+  /// A report counts `delay` later than usual, and one of a failure at most 30 s later.
+  bool evaluate_reports(Duration delay);
 
-  /// Returns the node with the most failed links, or else with the most degraded paths to it, but
-  /// never one that holds a last in-sync copy. Of equal nodes it spares `leader`, and then the
-  /// older member.
+  /// Returns the node to evict: that with the most failed links, or else with the most failed data
+  /// paths to it, but never one that holds a last in-sync copy. Of equal nodes it spares `leader`,
+  /// and then the older member.
   std::optional<Suspect> select_suspect(NodeId leader) const;
+
+  /// Returns the node to retire: that with the most slow data paths to it.
+  std::optional<Suspect> select_slow_node(NodeId leader) const;
 
   /// Returns other backups for the syncing shards whose primary cannot fill the present one. Their
   /// nodes might otherwise each hold a last copy, and never be evicted.
@@ -57,13 +63,17 @@ class LinkMonitor {
   struct ReportPeriod {
     Duration start_time{};
     Duration end_time{};
+    bool has_failed = false;
   };
 
   bool is_renewing(NodeId node) const { return view_.is_member(node) && leases_.is_renewing(node); }
   bool is_evictable(NodeId node) const;
   bool can_replicate(NodeId primary, NodeId backup) const;
-  void evaluate_failed_links();
-  void evaluate_degraded_paths();
+  std::optional<Suspect> select_worst_node(const PeerSets& confirmed, const PeerSets& reported,
+                                           NodeId leader,
+                                           absl::FunctionRef<bool(NodeId)> is_eligible) const;
+  void evaluate_failed_links(Duration delay);
+  void evaluate_degraded_paths(Duration delay);
   void track_congestion();
 
   const View& view_;
@@ -75,9 +85,10 @@ class LinkMonitor {
   Duration congestion_end_time_{};
 
   // The results of the last evaluation.
-  PeerSets reported_peers_;  ///< The failed links of any age. Symmetric.
-  PeerSets failed_peers_;    ///< Those that count. Symmetric.
-  PeerSets path_reporters_;  ///< By the node to which their paths are degraded.
+  PeerSets reported_peers_;         ///< The failed links of any age. Symmetric.
+  PeerSets failed_peers_;           ///< Those that count. Symmetric.
+  PeerSets failed_path_reporters_;  ///< By the node to which their paths have failed.
+  PeerSets slow_path_reporters_;    ///< By the node to which their paths are slow.
 };
 
 }  // namespace mayfly

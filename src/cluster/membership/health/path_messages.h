@@ -20,6 +20,7 @@ struct EchoRequest {
     std::string padding;
     bool is_busy = false;  ///< See `TrafficMeter`.
     bool is_near_peak = false;
+    RetransmissionCounts totals;  ///< See `Transport::count_echo_retransmissions`.
   };
 
   std::string padding;
@@ -43,7 +44,8 @@ struct DegradedPathReport {
   static constexpr Channel kChannel = Channel::kControl;
 
   NodeId peer;
-  LeaseId peer_lease_id;  ///< A report on an earlier lease id is ignored.
+  LeaseId peer_lease_id;    ///< A report on an earlier lease id is ignored.
+  bool has_failed = false;  ///< The path passes no data, or loses much of it.
 };
 
 /// From a voter to the leader: `node` has asked the voter for a lease, so it is alive but has had
@@ -55,18 +57,19 @@ struct RelayedRenewal {
   NodeId node;
 };
 
-/// Asks a member to measure its data path to `peer`: for the leader if `peer` asks to rejoin, or
-/// for a member that cannot trust its own measurement.
+/// Asks a member to measure its data path to `peer`: for the leader if `peer` is evicted or
+/// retired, or for a member that cannot trust its own measurement.
 struct PathVerificationRequest {
   static constexpr std::string_view kName = "membership.path_verification";
   static constexpr Channel kChannel = Channel::kControl;
 
   struct Reply {
     bool is_healthy = false;
+    bool is_usable = false;  ///< It is healthy or only slow, so `peer` can serve its applications.
   };
 
   NodeId peer;
-  bool was_suspect = false;  ///< `peer` was evicted for its links, so a stricter limit applies.
+  bool was_suspect = false;  ///< `peer` was reported for its links, so a stricter limit applies.
 };
 
 }  // namespace mayfly

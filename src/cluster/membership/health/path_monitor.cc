@@ -11,7 +11,6 @@ namespace {
 
 // With the age of a slow call, the leader's delay and the lease, a peer is evicted within 8 s.
 constexpr Duration kMeasurementTimeout = 4500ms;
-constexpr Duration kEchoRetryInterval = 100ms;
 constexpr Duration kSchedulingInterval = 250ms;
 constexpr size_t kMaxInvestigationCount = 4;
 
@@ -26,48 +25,63 @@ constexpr Duration kReferenceTimeout = 1s;
 constexpr size_t kMinReferenceCount = 3;
 /// One retransmission timeout among `kMinEchoCount` echoes raises their mean above this.
 constexpr Duration kLosslessRoundTrip = 10ms;
-/// Such an echo has met neither a retransmission timeout nor the backlog of a saturated link.
-constexpr Duration kUnqueuedRoundTrip = kSlowRoundTrip / 2;
 constexpr uint32_t kLosslessEchoDivisor = 4;
-/// TCP repairs most losses within a few round trips, and the others after at least 200 ms.
-constexpr Duration kStalledRoundTrip = 180ms;
 constexpr uint32_t kStalledEchoDivisor = 32;
 constexpr uint32_t kMinStallCount = 4;
-constexpr int kStalledReferenceDivisor = 4;
 constexpr int kDegradedRatio = 8;
+/// With this loss even recalls and renewals take seconds, so a retirement would not end the stalls.
+constexpr double kFailedLossRate = 1.0 / 16;
+/// A peer that answers small messages this fast has had the time for many echoes.
+constexpr Duration kPromptRoundTrip = kMeasurementTimeout / kMinEchoCount;
+constexpr Duration kUnqueuedLoadRoundTrip = 5ms;
 /// An overflowing queue can drop a connection's retransmissions for several seconds.
-constexpr uint32_t kMaxBlockedUnderLoadCount = 4;
+constexpr uint32_t kSaturatedVerdictCount = 4;
 
-// Rejoining needs more than passing, so that a path near the limit is not evicted repeatedly.
+// Recovering needs more than passing, so that a path near the limit is not reported repeatedly.
 constexpr uint32_t kVerificationEchoCount = 64;
 constexpr Duration kVerificationTimeout = 2s;
 constexpr int kRecoveredRatio = kDegradedRatio / 2;
 
-std::string make_padding() { return std::string(EchoRequest::kPaddingSize, '\0'); }
-
-}  // namespace
-
-bool PathMonitor::Measurement::indicates_loss() const {
-  return lossless_count >= std::max(kFastEchoCount, echo_count) / kLosslessEchoDivisor &&
+/// Returns whether enough echoes were fast to exclude a backlog as the cause of the others.
+bool indicates_loss(const PathMeasurement& measurement) {
+  return measurement.lossless_count >=
+             std::max(kFastEchoCount, measurement.echo_count) / kLosslessEchoDivisor &&
          !is_bug_planted("busy_node_may_lose_packets");
 }
 
-bool PathMonitor::Measurement::indicates_load() const {
-  return 2 * near_peak_count > echo_count ||
-         (is_peer_busy && echo_count >= kFastEchoCount && !indicates_loss());
+bool indicates_load(const PathMeasurement& measurement) {
+  return 2 * measurement.near_peak_count > measurement.echo_count ||
+         (measurement.is_peer_busy && measurement.echo_count >= kFastEchoCount &&
+          !indicates_loss(measurement));
 }
 
-bool PathMonitor::Measurement::has_frequent_timeouts() const {
-  return indicates_loss() && stall_count * kStalledEchoDivisor > echo_count &&
+/// Returns whether packet loss causes retransmission timeouts, however low the mean is.
+bool has_frequent_timeouts(const PathMeasurement& measurement) {
+  return indicates_loss(measurement) && measurement.counts.retransmitted_bytes > 0 &&
+         measurement.stall_count * kStalledEchoDivisor > measurement.echo_count &&
          !is_bug_planted("only_mean_round_trip_counts");
 }
+
+bool has_heavy_loss(const PathMeasurement& measurement) {
+  return get_loss_rate(measurement.counts) >= kFailedLossRate;
+}
+
+double get_common_loss_rate(std::span<const PathMeasurement> references) {
+  RetransmissionCounts counts;
+  for (const PathMeasurement& series : references) counts.add_counts(series.counts);
+  return get_loss_rate(counts);
+}
+
+}  // namespace
 
 PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
   Endpoint& endpoint = context_.endpoint;
   endpoint.handle_calls<EchoRequest>(
-      [this](CallContext&, EchoRequest) -> Task<Result<EchoRequest::Reply>> {
+      [this](CallContext& call, EchoRequest) -> Task<Result<EchoRequest::Reply>> {
         meter_.exclude_echo(EchoRequest::kPaddingSize);
-        co_return EchoRequest::Reply{make_padding(), meter_.is_busy(), meter_.is_near_peak()};
+        co_return EchoRequest::Reply{std::string(EchoRequest::kPaddingSize, '\0'), meter_.is_busy(),
+                                     meter_.is_near_peak(),
+                                     context_.endpoint.count_echo_retransmissions(call.sender)};
       });
   endpoint.handle_calls<LoadRequest>(
       [this](CallContext&, LoadRequest) -> Task<Result<LoadRequest::Reply>> {
@@ -89,7 +103,7 @@ Task<> PathMonitor::run_scheduler() {
   while (true) {
     while (slow_peers_.empty() && investigated_peers_.empty()) co_await slow_call_recorded_.wait();
     start_investigations();
-    for (const auto& [peer, lease_id] : degraded_peers_) send_report({peer, lease_id});
+    for (const auto& [peer, report] : degraded_peers_) send_report(report);
     co_await sleep_for(get_timeout_factor(context_.view.get_node_count()) * kSchedulingInterval);
   }
 }
@@ -107,77 +121,102 @@ void PathMonitor::start_investigations() {
 
 Task<> PathMonitor::investigate_peer(NodeId peer) {
   const LeaseId lease_id = context_.view.get_lease_id(peer);
-  uint32_t blocked_count = 0;
-  while (true) {
-    const Verdict verdict = co_await judge_path(peer, lease_id);
-    if (verdict == Verdict::kNotDegraded) break;
-    if (verdict == Verdict::kBlockedUnderLoad && ++blocked_count < kMaxBlockedUnderLoadCount) {
+  Verdict previous;
+  uint32_t equal_count = 0;
+  while (const std::optional<Verdict> verdict = co_await judge_path(peer, lease_id)) {
+    equal_count = std::exchange(previous, *verdict) == *verdict ? equal_count + 1 : 1;
+    if (verdict->may_be_saturated && equal_count < kSaturatedVerdictCount) continue;
+    const DegradedPathReport report{peer, lease_id, verdict->has_failed};
+    const auto [entry, is_new] = degraded_peers_.try_emplace(peer, report);
+    if (!is_new &&
+        std::exchange(entry->second.has_failed, report.has_failed) == report.has_failed) {
       continue;
     }
-    if (degraded_peers_.emplace(peer, lease_id).second) {
-      spdlog::warn("the data path from node {} to node {} is degraded", context_.self, peer);
-      send_report({peer, lease_id});
-    }
+    spdlog::warn("the data path from node {} to node {} is degraded: it {}", context_.self, peer,
+                 report.has_failed ? "loses much or all of its data" : "is slow");
+    send_report(report);
   }
   degraded_peers_.erase(peer);
   investigated_peers_.erase(peer);
 }
 
-Task<PathMonitor::Verdict> PathMonitor::judge_path(NodeId peer, LeaseId peer_lease_id) {
-  const auto is_cleared = [&](const Measurement& measurement) {
+Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
+                                                                  LeaseId peer_lease_id) {
+  const View& view = context_.view;
+  const auto is_cleared = [&](const PathMeasurement& measurement) {
     const Duration round_trip = measurement.get_mean_round_trip();
-    return measurement.indicates_load() || context_.view.get_lease_id(peer) != peer_lease_id ||
+    const bool may_be_slow = view.is_retired(peer) && !has_heavy_loss(measurement);
+    return indicates_load(measurement) || view.get_lease_id(peer) != peer_lease_id ||
            context_.log.get_lease_id() == LeaseId{} ||
-           (measurement.echo_count >= kFastEchoCount && round_trip <= kFastRoundTrip) ||
+           (measurement.echo_count >= kFastEchoCount &&
+            (round_trip <= kFastRoundTrip || may_be_slow)) ||
            (measurement.echo_count >= kMinEchoCount && round_trip <= kSlowRoundTrip &&
-            !measurement.has_frequent_timeouts());
+            !has_frequent_timeouts(measurement));
   };
   const auto observations = std::make_shared<Observations>();
   context_.executor.spawn(collect_observations(peer, observations));
-  const Measurement measurement = co_await measure_path(peer, kMeasurementTimeout, is_cleared);
+  const PathMeasurement measurement =
+      co_await echoes_.measure_path(peer, {kMeasurementTimeout, kMeasurementTimeout}, is_cleared);
   observations->is_finished = true;
   observations->finished.notify_all();
 
-  const std::vector<Measurement>& references = observations->references;
-  if (measurement.has_frequent_timeouts() || !is_cleared(measurement)) {
-    spdlog::info("{} echoes to node {} in {} ms: {} fast, {} stalled, {} near its peak; busy: {}",
-                 measurement.echo_count, peer, measurement.elapsed / 1ms,
-                 measurement.lossless_count, measurement.stall_count, measurement.near_peak_count,
-                 measurement.is_peer_busy);
+  if (has_frequent_timeouts(measurement) || !is_cleared(measurement)) {
+    spdlog::info(
+        "{} echoes to node {} in {} ms: {} fast, {} stalled, {} near its peak, {:.1f}% "
+        "retransmitted; busy: {}",
+        measurement.echo_count, peer, measurement.elapsed / 1ms, measurement.lossless_count,
+        measurement.stall_count, measurement.near_peak_count,
+        100 * get_loss_rate(measurement.counts), measurement.is_peer_busy);
   }
-  const bool has_backlog = measurement.is_peer_busy && !measurement.indicates_loss();
+  const bool has_backlog = measurement.is_peer_busy && !indicates_loss(measurement);
   // A node that was paused itself lacks references. A silent peer is left to `LinkMonitor`.
-  if (is_cleared(measurement) || has_backlog || references.size() < kMinReferenceCount ||
-      !observations->peer_load) {
-    co_return Verdict::kNotDegraded;
+  if (is_cleared(measurement) || has_backlog ||
+      observations->references.size() < kMinReferenceCount || observations->load_reply_count == 0) {
+    co_return std::nullopt;
   }
-  const bool is_worse = co_await is_outlier(peer, measurement, references);
-  if (!is_worse && !is_bug_planted("references_ignored")) co_return Verdict::kNotDegraded;
-  const bool may_be_saturated =
-      observations->peer_load->may_be_saturated && !measurement.indicates_loss();
-  co_return may_be_saturated ? Verdict::kBlockedUnderLoad : Verdict::kDegraded;
+  const bool is_blocked =
+      measurement.silent_duration >= kMeasurementTimeout &&
+      (observations->total_load_round_trip / observations->load_reply_count <= kPromptRoundTrip ||
+       is_bug_planted("late_echo_counts_as_lost"));
+  // Another program's traffic can make a link drop as many packets, but then its queue is full.
+  const bool has_empty_queue =
+      indicates_loss(measurement) ||
+      observations->unqueued_reply_count * kLosslessEchoDivisor >= observations->load_reply_count;
+  const bool is_lossy = has_empty_queue && has_heavy_loss(measurement);
+  const Verdict verdict{
+      .has_failed = is_blocked || is_lossy || is_bug_planted("slow_node_evicted"),
+      .may_be_saturated = observations->peer_load.may_be_saturated && !indicates_loss(measurement)};
+  if (!verdict.has_failed && view.is_retired(peer)) co_return std::nullopt;
+  if (is_bug_planted("references_ignored")) co_return verdict;
+  const Comparison comparison =
+      compare_with_references(peer, measurement, is_blocked, observations->references);
+  if (comparison == Comparison::kSimilar) co_return std::nullopt;
+  if (comparison == Comparison::kWorse || is_bug_planted("lossy_reporter_trusted"))
+    co_return verdict;
+  co_return co_await confirm_verdict(peer, verdict);
 }
 
-Task<bool> PathMonitor::is_outlier(NodeId peer, Measurement measurement,
-                                   std::vector<Measurement> references) {
-  std::ranges::sort(references, {}, &Measurement::get_mean_round_trip);
+PathMonitor::Comparison PathMonitor::compare_with_references(
+    NodeId peer, const PathMeasurement& measurement, bool is_blocked,
+    std::vector<PathMeasurement> references) {
+  std::ranges::sort(references, {}, &PathMeasurement::get_mean_round_trip);
   const Duration reference = references[references.size() / 2].get_mean_round_trip();
-  const auto stalled_count = std::ranges::count_if(references, [](const Measurement& other) {
-    return other.stall_count > 0 || other.echo_count < kMinEchoCount;
-  });
-  spdlog::info("echoes to other nodes than {} took {} us; {} of {} series stalled", peer,
-               reference / 1us, stalled_count, references.size());
-  // A node that loses packets itself has timeouts with most of its references too.
-  if (measurement.has_frequent_timeouts() && measurement.stall_count >= kMinStallCount &&
-      kStalledReferenceDivisor * stalled_count < std::ssize(references)) {
-    co_return true;
+  const double common_loss_rate = get_common_loss_rate(references);
+  spdlog::info("echoes to other nodes than {} took {} us; {:.1f}% were retransmitted", peer,
+               reference / 1us, 100 * common_loss_rate);
+  const bool has_timeouts =
+      has_frequent_timeouts(measurement) && measurement.stall_count >= kMinStallCount;
+  const Duration round_trip =
+      is_blocked ? measurement.silent_duration : measurement.get_mean_round_trip();
+  if (!has_timeouts && round_trip < std::max(kSlowRoundTrip, kDegradedRatio * reference)) {
+    return Comparison::kSimilar;
   }
-  if (measurement.get_mean_round_trip() < std::max(kSlowRoundTrip, kDegradedRatio * reference)) {
-    co_return false;
-  }
-  if (reference <= kLosslessRoundTrip || is_bug_planted("lossy_reporter_trusted")) co_return true;
-  // If this node loses packets, any one of its connections can stall for seconds.
-  co_return co_await confirm_degradation(peer);
+  // The references are short series. They can miss this node's own stalls, and a moderate loss on
+  // its own link, as under incast.
+  const bool has_own_loss = kDegradedRatio * common_loss_rate >= get_loss_rate(measurement.counts);
+  const bool is_conclusive = reference <= kLosslessRoundTrip &&
+                             (is_blocked || (has_heavy_loss(measurement) && !has_own_loss));
+  return is_conclusive ? Comparison::kWorse : Comparison::kNeedsConfirmation;
 }
 
 Task<> PathMonitor::collect_observations(NodeId peer, std::shared_ptr<Observations> observations) {
@@ -192,19 +231,28 @@ Task<> PathMonitor::collect_observations(NodeId peer, std::shared_ptr<Observatio
 }
 
 Task<> PathMonitor::request_load(NodeId peer, std::shared_ptr<Observations> observations) {
-  const CallOptions options{.deadline = context_.executor.get_time() + kMeasurementTimeout};
+  const TimePoint start_time = context_.executor.get_time();
+  const CallOptions options{.deadline = start_time + kMeasurementTimeout};
   if (const auto load = co_await context_.endpoint.call(peer, LoadRequest{}, options)) {
     observations->peer_load = *load;
+    ++observations->load_reply_count;
+    const Duration round_trip = context_.executor.get_time() - start_time;
+    observations->total_load_round_trip += round_trip;
+    if (round_trip <= kUnqueuedLoadRoundTrip) ++observations->unqueued_reply_count;
   }
 }
 
-Task<bool> PathMonitor::confirm_degradation(NodeId peer) {
+Task<std::optional<PathMonitor::Verdict>> PathMonitor::confirm_verdict(NodeId peer,
+                                                                       Verdict verdict) {
   const std::optional<NodeId> reference = select_reference(peer);
-  if (!reference) co_return false;
+  if (!reference) co_return std::nullopt;
   const CallOptions options{.deadline = context_.executor.get_time() + kMeasurementTimeout};
   const auto reply =
       co_await context_.endpoint.call(*reference, PathVerificationRequest{peer}, options);
-  co_return reply && !reply->is_healthy;
+  if (!reply || reply->is_healthy) co_return std::nullopt;
+  // The losses may have occurred on this node's own link.
+  if (reply->is_usable && !is_bug_planted("slow_node_evicted")) verdict.has_failed = false;
+  co_return verdict;
 }
 
 void PathMonitor::send_report(DegradedPathReport report) {
@@ -214,46 +262,30 @@ void PathMonitor::send_report(DegradedPathReport report) {
 Task<Result<PathVerificationRequest::Reply>> PathMonitor::verify_path(
     PathVerificationRequest request) {
   if (request.peer.value >= context_.view.get_node_count()) co_return Error{EINVAL};
-  const auto is_complete = [](const Measurement& measurement) {
+  const auto is_complete = [](const PathMeasurement& measurement) {
     return measurement.echo_count == kVerificationEchoCount;
   };
-  const Measurement measurement =
-      co_await measure_path(request.peer, kVerificationTimeout, is_complete);
+  // A slow node needs several of its time slices to accept a connection.
+  const bool is_member = context_.view.is_member(request.peer);
+  const PathMeasurement measurement = co_await echoes_.measure_path(
+      request.peer, {kVerificationTimeout, is_member ? 0s : kMeasurementTimeout}, is_complete);
   // The next measurement must not wait for TCP's retransmission timeout, which has kept doubling.
   if (measurement.echo_count == 0 && !context_.view.is_member(request.peer)) {
     context_.endpoint.disconnect_peer(request.peer);
   }
   const Duration round_trip = measurement.get_mean_round_trip();
-  bool is_healthy =
-      is_complete(measurement) && (!request.was_suspect || round_trip <= kFastRoundTrip);
+  bool is_healthy = is_complete(measurement) && !has_frequent_timeouts(measurement) &&
+                    (!request.was_suspect || round_trip <= kFastRoundTrip);
   if (!is_healthy && measurement.echo_count > 0) {
     const auto reference = co_await measure_reference(request.peer, kVerificationEchoCount);
     is_healthy = !reference || round_trip <= kRecoveredRatio * reference->get_mean_round_trip();
   }
-  co_return PathVerificationRequest::Reply{is_healthy};
-}
-
-Task<PathMonitor::Measurement> PathMonitor::measure_path(
-    NodeId peer, Duration timeout, std::function<bool(const Measurement&)> is_complete) {
-  const TimePoint start_time = context_.executor.get_time();
-  const EchoRequest request{make_padding()};
-  Measurement measurement;
-  while (measurement.elapsed < timeout && !is_complete(measurement)) {
-    const CallOptions options{.deadline = start_time + timeout};
-    if (const auto reply = co_await context_.endpoint.call(peer, request, options)) {
-      ++measurement.echo_count;
-      meter_.exclude_echo(EchoRequest::kPaddingSize);
-      const Duration round_trip = context_.executor.get_time() - start_time - measurement.elapsed;
-      if (round_trip <= kUnqueuedRoundTrip) ++measurement.lossless_count;
-      measurement.is_peer_busy = reply->is_busy;
-      if (round_trip >= kStalledRoundTrip) ++measurement.stall_count;
-      if (reply->is_near_peak) ++measurement.near_peak_count;
-    } else if (context_.executor.get_time() < options.deadline) {
-      co_await sleep_for(kEchoRetryInterval);
-    }
-    measurement.elapsed = context_.executor.get_time() - start_time;
-  }
-  co_return measurement;
+  // The margin keeps a node whose loss is near the limit from being evicted repeatedly.
+  const bool is_only_slow = measurement.silent_duration < kMeasurementTimeout &&
+                            round_trip <= context_.options.lease_duration / 2 &&
+                            measurement.echo_count > 0 &&
+                            get_loss_rate(measurement.counts) < kFailedLossRate / 2;
+  co_return PathVerificationRequest::Reply{is_healthy, is_healthy || is_only_slow};
 }
 
 std::optional<NodeId> PathMonitor::select_reference(NodeId peer) {
@@ -261,18 +293,21 @@ std::optional<NodeId> PathMonitor::select_reference(NodeId peer) {
   std::erase_if(members, [&](NodeId member) {
     return member == context_.self || member == peer || degraded_peers_.contains(member);
   });
+  // A retired node may be slow, and would make any path look healthy.
+  const auto is_retired = [&](NodeId member) { return context_.view.is_retired(member); };
+  if (!std::ranges::all_of(members, is_retired)) std::erase_if(members, is_retired);
   if (members.empty()) return std::nullopt;
   return members[context_.executor.get_random() % members.size()];
 }
 
-Task<std::optional<PathMonitor::Measurement>> PathMonitor::measure_reference(NodeId peer,
-                                                                             uint32_t echo_count) {
+Task<std::optional<PathMeasurement>> PathMonitor::measure_reference(NodeId peer,
+                                                                    uint32_t echo_count) {
   const std::optional<NodeId> reference = select_reference(peer);
   if (!reference) co_return std::nullopt;
-  const auto is_complete = [&](const Measurement& measurement) {
+  const auto is_complete = [&](const PathMeasurement& measurement) {
     return measurement.echo_count == echo_count;
   };
-  co_return co_await measure_path(*reference, kReferenceTimeout, is_complete);
+  co_return co_await echoes_.measure_path(*reference, {kReferenceTimeout}, is_complete);
 }
 
 }  // namespace mayfly

@@ -45,6 +45,10 @@ class LeaseTable {
   /// Returns whether `node` asked for a renewal within half the lease duration.
   bool is_responsive(NodeId node) const;
 
+  bool has_requested_after(NodeId node, Duration service_time) const {
+    return leases_[node.value].requested_at > service_time;
+  }
+
   /// Returns whether `node` is responsive and its lease is not revoked.
   bool is_renewing(NodeId node) const;
   bool is_expired(NodeId node) const;

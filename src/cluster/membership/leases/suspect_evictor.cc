@@ -24,20 +24,30 @@ void SuspectEvictor::plan_change(ViewChange& change) {
       return;
     }
   }
-  if (!links_.evaluate_reports() || !can_evict) return;
-  if (revoked_lease_) return;
-  const std::optional<Suspect> suspect = links_.select_suspect(context_.self);
-  if (!suspect) {
-    std::ranges::copy(links_.select_backup_replacements(), std::back_inserter(change.replaced));
-  } else if (!is_other_eviction_due(suspect->node)) {
-    spdlog::warn("revoking the lease of node {}: its link to node {} has failed or is degraded",
-                 suspect->node, suspect->witness);
+  const Duration delay = budget_.get_report_delay(context_.executor.get_time());
+  if (!links_.evaluate_reports(delay) || !can_evict || revoked_lease_) return;
+  if (const std::optional<Suspect> suspect = links_.select_suspect(context_.self)) {
+    if (is_other_eviction_due(suspect->node)) return;
+    spdlog::warn("revoking the lease of node {}: its link to node {} has failed", suspect->node,
+                 suspect->witness);
     leases_.revoke_lease(suspect->node);
-    verifier_.set_witness(suspect->node, suspect->witness);
+    record_action(*suspect);
     if (!is_bug_planted("suspects_evicted_together")) {
       revoked_lease_.emplace(suspect->node, view.get_lease_id(suspect->node));
     }
+  } else if (!select_slow_node()) {
+    std::ranges::copy(links_.select_backup_replacements(), std::back_inserter(change.replaced));
   }
+}
+
+std::optional<Suspect> SuspectEvictor::select_slow_node() const {
+  // The retirement could leave a last copy on the node whose lease is revoked.
+  return revoked_lease_ ? std::nullopt : links_.select_slow_node(context_.self);
+}
+
+void SuspectEvictor::record_action(Suspect suspect) {
+  verifier_.set_witness(suspect.node, suspect.witness);
+  budget_.record_action(suspect.node, context_.executor.get_time());
 }
 
 bool SuspectEvictor::is_other_eviction_due(NodeId suspect) const {

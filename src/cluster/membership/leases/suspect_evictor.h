@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership/health/link_monitor.h"
+#include "cluster/membership/health/suspicion_budget.h"
 #include "cluster/membership/leases/rejoin_verifier.h"
 
 namespace mayfly {
@@ -12,12 +13,16 @@ namespace mayfly {
 class SuspectEvictor {
  public:
   SuspectEvictor(const MembershipContext& context, LeaseTable& leases, LinkMonitor& links,
-                 RejoinVerifier& verifier)
-      : context_(context), leases_(leases), links_(links), verifier_(verifier) {}
+                 RejoinVerifier& verifier, SuspicionBudget& budget)
+      : context_(context), leases_(leases), links_(links), verifier_(verifier), budget_(budget) {}
 
   /// Revokes a lease, cancels the revocation, or adds backup replacements to `change`. Call it
   /// before the evictions of `change` are selected.
   void plan_change(ViewChange& change);
+
+  /// Returns a node to retire for its slow links. Call `record_action` if it is retired.
+  std::optional<Suspect> select_slow_node() const;
+  void record_action(Suspect suspect);
 
  private:
   /// Returns whether a member other than `suspect` can be evicted now.
@@ -27,6 +32,7 @@ class SuspectEvictor {
   LeaseTable& leases_;
   LinkMonitor& links_;
   RejoinVerifier& verifier_;
+  SuspicionBudget& budget_;
   std::optional<std::pair<NodeId, LeaseId>> revoked_lease_;
 };
 
