@@ -23,7 +23,13 @@ class MembershipService final : public Membership {
   }
 
   const View& get_view() const override { return context_.view; }
-  std::vector<NodeId> get_voters() const override { return context_.log.get_voters(); }
+
+  std::vector<NodeId> get_voters() const override {
+    std::vector<NodeId> voters = context_.log.get_voters();
+    std::erase_if(voters, [this](NodeId voter) { return !context_.view.is_member(voter); });
+    return voters;
+  }
+
   LeaseId get_lease_id() const override { return context_.log.get_lease_id(); }
   bool has_lease() const override { return holder_.has_lease(); }
   TimePoint get_lease_expiry() const override { return holder_.get_lease_expiry(); }

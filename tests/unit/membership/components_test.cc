@@ -87,6 +87,24 @@ TEST(VotersTest, DomainThatRejoinsEndsTheMajorityOfAnother) {
   EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{6}));
 }
 
+TEST(VotersTest, EvictedThirdDomainKeepsOneVoteUnlessItHasExited) {
+  View view({0, 0, 0, 1, 1, 1, 2}, 9);
+  std::vector<NodeId> voters;
+  update_voters(view, voters);
+  view.apply_change({.evicted = {{6}}});
+  std::vector<NodeId> voters_after_exit = voters;
+  update_voters(view, voters_after_exit, std::vector{NodeId{6}});
+  EXPECT_THAT(voters_after_exit,
+              ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{2}));
+  for (int round = 0; round < 2; ++round) {
+    update_voters(view, voters);
+    EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{6}));
+  }
+  view.apply_change({.evicted = {{0}, {1}}});
+  update_voters(view, voters);
+  EXPECT_THAT(voters, ElementsAre(NodeId{3}, NodeId{4}, NodeId{2}, NodeId{5}));
+}
+
 TEST(ViewLogTest, SetsTheAddressOfARestartedNodeAndIgnoresAnInvalidChange) {
   Simulation simulation;
   SimulatedExecutor executor(simulation);

@@ -66,6 +66,56 @@ TEST(DomainLossTest, BackupsLeaveTheirPrimarysDomainOnceOthersHaveRejoined) {
   expect_files(cluster, file_count);
 }
 
+/// Pauses the last of three domains, and returns whether the store recovers from the crash of
+/// another. `kObserver` is in the first.
+bool recovers_after_pause_and_crash(uint32_t domain_size, uint32_t crashed_domain,
+                                    bool announces_exit) {
+  TestCluster cluster(make_options(3, domain_size));
+  const uint64_t file_count = fill_store(cluster, 5);
+  const auto for_each_node = [&](uint32_t domain, const auto& function) {
+    for (uint32_t index = 0; index < domain_size; ++index) {
+      function(NodeId{domain * domain_size + index});
+    }
+  };
+  for_each_node(2, [&](NodeId node) { cluster.get_node(node).get_executor().set_paused(true); });
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_latest_view().get_member_count(), 2 * domain_size);
+  for_each_node(crashed_domain, [&](NodeId node) { cluster.crash_node(node, announces_exit); });
+  cluster.run_for(10s);
+  for_each_node(2, [&](NodeId node) { cluster.resume_node(node); });
+  if (!cluster.wait_until_protected()) return false;
+  const TestClient reader = cluster.get_client({2 * domain_size});
+  for (uint64_t index = 0; index < file_count; ++index) {
+    EXPECT_TRUE(reader.load_file(make_file_name(index)).get() == make_contents(kFileSize, index));
+  }
+  return true;
+}
+
+TEST(DomainLossTest, PausedDomainCompletesTheQuorumAfterTheCrashOfAnother) {
+  for (const uint32_t domain_size : {2, 3}) {
+    for (const uint32_t domain : {0, 1}) {
+      for (const bool announces_exit : {false, true}) {
+        EXPECT_TRUE(recovers_after_pause_and_crash(domain_size, domain, announces_exit))
+            << domain_size << " nodes, domain " << domain << ", notice " << announces_exit;
+      }
+    }
+  }
+  EXPECT_FALSE(run_with_bug("paused_domain_loses_its_vote",
+                            [] { return recovers_after_pause_and_crash(2, 1, true); }));
+}
+
+TEST(DomainLossTest, StoreSurvivesOneCrashAfterAnotherOnceADomainHasDiedSilently) {
+  TestCluster cluster(make_options(3, 3));
+  const uint64_t file_count = fill_store(cluster, 5);
+  for (const uint32_t rank : {6, 7, 8}) cluster.crash_node({rank}, /*announces_exit=*/false);
+  cluster.restore_protection();
+  for (const uint32_t rank : {3, 1, 4, 2}) {
+    cluster.crash_node({rank}, /*announces_exit=*/false);
+    cluster.restore_protection();
+  }
+  expect_files(cluster, file_count);
+}
+
 TEST(DomainLossTest, FailedDiskBesideASilentDomainLeavesEveryShardACopy) {
   const auto count_waiting_shards = [] {
     TestCluster cluster(make_options(3, 2));

@@ -212,6 +212,7 @@ std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
 void ChangePlanner::limit_joins(ViewChange& change,
                                 absl::btree_set<NodeId> responsive_voters) const {
   for (const NodeId node : change.evicted) responsive_voters.erase(node);
+  absl::erase_if(responsive_voters, [&](NodeId node) { return !context_.view.is_member(node); });
   const size_t remaining_count = context_.view.get_member_count() - change.evicted.size();
   while (!change.joined.empty() && remaining_count < kMaxVoterCount &&
          std::min(remaining_count + change.joined.size(), kMaxVoterCount) >=

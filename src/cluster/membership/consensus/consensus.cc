@@ -187,8 +187,9 @@ void Consensus::receive_request(NodeId sender, const VoteRequest& request) {
   context_.processes.merge_unstarted_nodes(request.unstarted_nodes);
   log.request_changes(request.epoch, sender);
   if (request.epoch == log.get_epoch()) log.release_last_change();
-  const bool is_granted =
-      request.epoch == log.get_epoch() && log.can_vote() && grant_request(sender, request);
+  const bool is_granted = request.epoch == log.get_epoch() &&
+                          (log.can_vote() || log.is_absent_voter()) &&
+                          grant_request(sender, request);
   Vote vote{request.round_id, log.get_epoch(), is_granted, state_.acceptor.get_promised()};
   if (is_granted && request.is_prepare) vote.accepted = state_.acceptor.get_accepted();
   vote.unstarted_nodes = context_.processes.get_unstarted_nodes();

@@ -18,9 +18,29 @@ constexpr Duration kFetchRetryInterval = 100ms;
 /// can stay silent for as long again.
 constexpr Duration kLongAbsence = 5s;
 
+std::optional<NodeId> select_absent_voter(const View& view, std::span<const NodeId> voters,
+                                          std::span<const NodeId> exited_nodes) {
+  absl::btree_map<uint32_t, size_t> member_counts;
+  for (const NodeId node : view.get_members())
+    ++member_counts[view.get_domains().get_domain_id(node)];
+  // With fewer members, the crash of one would leave no quorum without the absent voter.
+  const auto has_two_members = [](const auto& entry) { return entry.second >= 2; };
+  if (member_counts.size() != 2 || !std::ranges::all_of(member_counts, has_two_members) ||
+      is_bug_planted("paused_domain_loses_its_vote")) {
+    return std::nullopt;
+  }
+  const auto found = std::ranges::find_if(voters, [&](NodeId voter) {
+    return !member_counts.contains(view.get_domains().get_domain_id(voter)) &&
+           std::ranges::count(exited_nodes, voter) == 0;
+  });
+  return found == voters.end() ? std::nullopt : std::optional(*found);
+}
+
 }  // namespace
 
-void update_voters(const View& view, std::vector<NodeId>& voters) {
+void update_voters(const View& view, std::vector<NodeId>& voters,
+                   std::span<const NodeId> exited_nodes) {
+  const std::optional<NodeId> absent_voter = select_absent_voter(view, voters, exited_nodes);
   std::erase_if(voters, [&](NodeId voter) { return !view.is_member(voter); });
   const auto get_domain_id = [&](NodeId node) {
     return is_bug_planted("voters_ignore_domains") ? 0 : view.get_domains().get_domain_id(node);
@@ -51,6 +71,7 @@ void update_voters(const View& view, std::vector<NodeId>& voters) {
       voters.push_back(candidate);
     }
   }
+  if (absent_voter) voters.push_back(*absent_voter);
   absl::btree_set<uint32_t> domain_ids;
   for (const NodeId voter : voters) domain_ids.insert(get_domain_id(voter));
   for (auto index = std::ssize(voters) - 1; index >= 0 && domain_ids.size() >= 3; --index) {
@@ -72,7 +93,15 @@ ViewLog::ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions
       });
 }
 
-bool ViewLog::is_voter(NodeId node) const { return std::ranges::count(voters_, node) > 0; }
+bool ViewLog::is_voter(NodeId node) const {
+  return view_.is_member(node) && std::ranges::count(voters_, node) > 0;
+}
+
+bool ViewLog::is_absent_voter() const {
+  const NodeId self = endpoint_.get_self();
+  return voters_.back() == self && !view_.is_member(self) &&
+         (view_.get_incarnation(self) == incarnation_ || is_bug_planted("vote_after_restart"));
+}
 
 bool ViewLog::can_vote() const {
   return is_voter(endpoint_.get_self()) &&
@@ -89,7 +118,7 @@ void ViewLog::append_change(Epoch epoch, const ViewChange& change) {
   changes_.push_back(change);
   release_last_change();
   const std::vector<ShardId> changed_shards = view_.apply_change(change);
-  update_voters(view_, voters_);
+  update_voters(view_, voters_, change.exited);
   for (const auto& observer : observers_) observer(change, changed_shards);
   changed_.notify_all();
 }

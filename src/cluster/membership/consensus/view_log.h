@@ -14,7 +14,13 @@ inline constexpr size_t kMaxVoterCount = 5;
 /// more failure domains with members, none has half of the voters. A voter stays until it is
 /// evicted or that rule removes it. Replacements come from the domains with the fewest voters,
 /// oldest lease first.
-void update_voters(const View& view, std::vector<NodeId>& voters);
+///
+/// If evictions leave two domains of at least two members each, either has two voters, and an
+/// evicted voter of a third domain stays as the last one, unless it is among `exited_nodes`. This
+/// *absent voter* never leads. If it was only paused, it completes a quorum after either domain
+/// dies.
+void update_voters(const View& view, std::vector<NodeId>& voters,
+                   std::span<const NodeId> exited_nodes = {});
 
 /// The decided view changes that this node knows, and the view and the voters that result.
 ///
@@ -29,10 +35,14 @@ class ViewLog {
 
   /// Returns the nodes that decide the next change.
   const std::vector<NodeId>& get_voters() const { return voters_; }
+  /// Returns whether `node` is one of them and a member.
   bool is_voter(NodeId node) const;
 
-  /// Returns whether this daemon is a voter. A restarted daemon has forgotten its predecessor's
-  /// votes, so it does not vote in the views that precede its own join.
+  /// Returns whether this daemon is evicted, but still votes. See `update_voters`.
+  bool is_absent_voter() const;
+
+  /// Returns whether this daemon is a voter and a member. A restarted daemon has forgotten its
+  /// predecessor's votes, so it does not vote in the views that precede its own join.
   bool can_vote() const;
 
   /// Returns the address of the incarnation that `node` has in the view, or an empty string.
