@@ -490,6 +490,34 @@ TEST(DataPathTest, LeaderThatLosesTheRenewalsOfSeveralNodesPostponesTheirEvictio
   });
 }
 
+TEST(DataPathTest, LateRenewalOfANodeThatOtherVotersHearEvictsNobody) {
+  check_rule("relayed_renewals_ignored", [](LoadedCluster& cluster) {
+    drop_renewals_to_leader(cluster, {kNonVoter});
+    cluster.run_for(6s);
+    drop_renewals_to_leader(cluster, {});
+    return cluster.wait_for_all_leases() && cluster.count_evictions() == 0;
+  });
+}
+
+TEST(DataPathTest, NodeThatDiesWhileItsRenewalIsLateIsEvictedAfterOneLease) {
+  LoadedCluster cluster;
+  drop_renewals_to_leader(cluster, {kNonVoter});
+  cluster.run_for(3s);
+  cluster.crash_node(kNonVoter);
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 2300ms));
+}
+
+TEST(DataPathTest, StalledConnectionToTheLeaderCostsNoLease) {
+  check_rule("one_renewal_connection", [](LoadedCluster& cluster) {
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_stalled = frame.source == kNonVoter && frame.destination == kLeader &&
+                              !frame.is_reply && frame.connection_index == 0;
+      return is_stalled ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    return cluster.keeps_lease(kNonVoter, 20s);
+  });
+}
+
 // Nodes 6 and 7 hold the two copies of a shard, and no backfill runs.
 TEST(DataPathTest, SecondSuspectStaysWhileItHoldsALastCopy) {
   for (const std::string_view bug : {"suspects_evicted_together", "last_copy_evicted"}) {

@@ -319,13 +319,16 @@ TEST(ReplacedDaemonTest, RenewalsDoNotDisplaceThoseOfTheSuccessor) {
       const RenewalRequest request{.epoch = {1}, .lease_id = {1}};
       std::ignore = co_await cluster.get_endpoint({2}).call({0}, request);
     };
+    bool has_kept_lease = true;
     for (int count = 0; count < 2000; ++count) {
       cluster.get_executor({2}).post(
           [&] { cluster.get_executor({2}).spawn(renew_as_predecessor()); });
       cluster.run_for(2ms);
+      has_kept_lease &= cluster.get_membership({2}).has_lease();
     }
     cluster.run_for(5s);
-    EXPECT_EQ(cluster.get_view({0}).get_eviction_count() == eviction_count, bug.empty());
+    EXPECT_EQ(has_kept_lease && cluster.get_view({0}).get_eviction_count() == eviction_count,
+              bug.empty());
   }
 }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "cluster/membership/health/path_messages.h"
 #include "cluster/membership/messages.h"
 #include "fixture/test_cluster.h"
 #include "metadata/protocol/messages.h"
@@ -134,18 +135,19 @@ std::string read_after_two_evictions(Duration delay) {
   View next_view = cluster.get_latest_view();
   next_view.apply_change({.evicted = {kPrimary}});
   const NodeId new_backup = next_view.get_assignment(get_inode_shard(file.id)).backup.node;
-  const auto drop_messages = [&](uint32_t message_type, NodeId source) {
+  const auto drop_messages = [&](const std::set<uint32_t>& message_types, NodeId source) {
     cluster.get_network().set_frame_filter([=](const FrameSummary& frame) {
-      const bool is_lost = frame.message_type == message_type && frame.source == source;
+      const bool is_lost = message_types.contains(frame.message_type) && frame.source == source;
       return is_lost ? FrameAction::kDrop : FrameAction::kDeliver;
     });
   };
-  drop_messages(get_message_type<RenewalRequest>(), new_backup);
+  drop_messages({get_message_type<RenewalRequest>(), get_message_type<RelayedRenewal>()},
+                new_backup);
   cluster.run_for(delay);
   cluster.crash_node(kPrimary, /*announces_exit=*/true);
   EXPECT_TRUE(cluster.get_simulation().run_until(
       [&] { return !cluster.get_latest_view().is_member(new_backup); }, 10s));
-  drop_messages(get_message_type<Backfill>(), kBackup);
+  drop_messages({get_message_type<Backfill>()}, kBackup);
   cluster.run_for(5s);
   corrupt_data(cluster, kBackup, file.id);
   const Future<std::string> read = cluster.observer.load_file(file.name);

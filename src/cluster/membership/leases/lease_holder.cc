@@ -142,10 +142,14 @@ void LeaseHolder::send_requests() {
                                .processor_health = processor_.get_health(),
                                .abstention = abstention_,
                                .domain_id = context_.options.own_domain_id};
-  context_.executor.spawn(request_lease(leader, request));
-  if (attempt_count_ <= 1) return;
+  // A retry on the same connection would wait for the retransmission of the first request.
+  const bool is_retry = attempt_count_ > 1;
+  const uint32_t flow =
+      is_retry && !is_bug_planted("one_renewal_connection") ? attempt_count_ - 1 : 0;
+  context_.executor.spawn(request_lease(leader, flow, request));
+  if (!is_retry) return;
   const NodeId alternative = select_alternative_target();
-  if (alternative != leader) context_.executor.spawn(request_lease(alternative, request));
+  if (alternative != leader) context_.executor.spawn(request_lease(alternative, 0, request));
 }
 
 NodeId LeaseHolder::select_alternative_target() {
@@ -171,11 +175,12 @@ Task<> LeaseHolder::probe_link(NodeId peer) {
   std::ignore = co_await context_.endpoint.call(peer, LinkProbe{}, {.deadline = deadline});
 }
 
-Task<> LeaseHolder::request_lease(NodeId target, RenewalRequest request) {
+Task<> LeaseHolder::request_lease(NodeId target, uint32_t flow, RenewalRequest request) {
   ViewLog& log = context_.log;
   TimePoint request_time = context_.executor.get_time();
   const TimePoint deadline = request_time + context_.options.lease_duration;
-  const auto reply = co_await context_.endpoint.call(target, request, {.deadline = deadline});
+  const auto reply =
+      co_await context_.endpoint.call(target, request, {.deadline = deadline, .flow = flow});
   if (!reply || !co_await log.wait_for_epoch(reply->epoch, target, deadline)) co_return;
   if (is_bug_planted("count_lease_from_reply")) request_time = context_.executor.get_time();
   if (reply->is_granted) extend_lease(request.lease_id, request_time);

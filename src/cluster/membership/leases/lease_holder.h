@@ -40,7 +40,7 @@ class LeaseHolder {
   NodeId select_alternative_target();
   std::vector<NodeId> probe_unreachable_members();
   Task<> probe_link(NodeId peer);
-  Task<> request_lease(NodeId target, RenewalRequest request);
+  Task<> request_lease(NodeId target, uint32_t flow, RenewalRequest request);
   void probe_predecessor(const JoinedNode& predecessor);
   std::optional<Incarnation> get_exited_predecessor() const;
   void begin_abstention(const AbstentionToken& token);

@@ -14,6 +14,7 @@ constexpr Duration kMaxTimeStep = 2 * kHeartbeatInterval;
 constexpr int kDriftDivisor = 32;
 
 // In lease durations. Within this time, a leader with a degraded data path is evicted itself.
+// After it, the node's link to the leader counts as failed.
 constexpr int kMaxPostponedAgeFactor = 4;
 
 }  // namespace
@@ -49,18 +50,10 @@ bool LeaseTable::is_expired(NodeId node) const {
 }
 
 bool LeaseTable::is_expiry_postponed(NodeId node) const {
-  const auto was_relayed_within = [&](const Lease& lease, Duration period) {
-    return lease.relayed_at && service_time_ - *lease.relayed_at < period;
-  };
-  const Duration max_age = kMaxPostponedAgeFactor * lease_duration_;
   const Lease& lease = leases_[node.value];
-  if (lease.is_revoked || get_age(node) >= max_age || !was_relayed_within(lease, lease_duration_) ||
-      is_bug_planted("relayed_renewals_ignored")) {
-    return false;
-  }
-  return std::ranges::any_of(leases_, [&](const Lease& other) {
-    return &other != &lease && was_relayed_within(other, max_age);
-  });
+  return !lease.is_revoked && get_age(node) < kMaxPostponedAgeFactor * lease_duration_ &&
+         lease.relayed_at && service_time_ - *lease.relayed_at < lease_duration_ &&
+         !is_bug_planted("relayed_renewals_ignored");
 }
 
 }  // namespace mayfly

@@ -26,8 +26,8 @@ class LeaseTable {
   /// lease is revoked.
   bool renew_lease(NodeId node);
 
-  /// Records that a renewal of `node` reached another voter. If that is true of several nodes, the
-  /// leader's own link may be losing packets, and their expiry is postponed for a bounded time.
+  /// Records that a renewal of `node` reached another voter. The node is then alive, so its expiry
+  /// is postponed for a bounded time.
   void record_relayed_renewal(NodeId node) { leases_[node.value].relayed_at = service_time_; }
 
   /// Refuses further renewals, so that the lease expires.
