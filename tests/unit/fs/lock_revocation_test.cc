@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "file_system_fixture.h"
 #include "metadata/protocol/lock_messages.h"
@@ -42,7 +41,7 @@ struct LockFileScenario {
   const FileHandle remote_handle = cluster.observer.open_file(lock_file.id).get();
 };
 
-TEST(ExpectedFailureTest, RepeatedShortPausesRevokeNoLock) {
+TEST(RejoinTest, RepeatedShortPausesRevokeNoLock) {
   LockFileScenario scenario;
   TestCluster& cluster = scenario.cluster;
   scenario.holder.set_lock(scenario.handle, kExclusiveFlock).get();
@@ -54,8 +53,7 @@ TEST(ExpectedFailureTest, RepeatedShortPausesRevokeNoLock) {
   cluster.pause_and_evict(kClient);
   cluster.resume_node(kClient);
   cluster.run_for(kGracePeriod + 1s);
-  const int lock_code = scenario.try_remote_lock();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lock_code, EAGAIN), "lock_code");
+  EXPECT_EQ(scenario.try_remote_lock(), EAGAIN);
 }
 
 /// A shared lock is delegated, and an exclusive one is stored.

@@ -212,7 +212,7 @@ TEST_F(EvictionTest, VoterWithoutALinkToTheLeaderCannotDeposeIt) {
 }
 
 TEST_F(EvictionTest, RepeatedEvictionsDelayTheRejoin) {
-  for (const Duration delay : {0s, 1s, 2s, 4s, 8s, 16s, 16s}) {
+  for (const Duration delay : {0s, 1s, 2s, 4s, 4s, 4s, 4s}) {
     cluster.isolate_node(kNonVoter);
     ASSERT_TRUE(cluster.wait_for_eviction(kNonVoter, 3s));
     cluster.get_network().unblock_all_links();

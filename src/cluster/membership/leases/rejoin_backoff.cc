@@ -6,7 +6,8 @@ namespace mayfly {
 namespace {
 
 constexpr Duration kMinDelay = 1s;
-constexpr Duration kMaxDelay = 16s;
+/// A node that is running must be back before the grace period of its locks ends.
+constexpr Duration kMaxDelay = 4s;
 constexpr Duration kResetInterval = 60s;
 
 }  // namespace
