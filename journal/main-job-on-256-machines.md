@@ -106,3 +106,68 @@ The method is the same, on other machines. Raw TCP gave 245 MiB/s a node on 16 m
 
 At `02f04589`, the same storm with one process and four small projections a node passed with 256 daemons of 64 MiB. With 1,000 it **failed**:
 `mayfly-bench` exited with an error after the stage-in. Its message was not kept, and the cause is unknown.
+
+## Saturated links and slow machines
+
+An independent tester (a model) made these runs at commit `bfcb703c`, each once, and wrote the questions first:
+
+1. In each phase, when have half, 90% and all of the machines finished, and what do they do until then?
+2. The processors were the limit so far. When the job saturates the links instead, and a machine is destroyed at that
+   peak: are healthy nodes evicted, does a call fail, and how far is the job from the links' limit?
+
+32 cores cannot run 16,384 workers, so the smallest set that answers them is 256 machines of 2 cores. The method was the
+one above, with each worker's phases logged and each machine sampled twice a second. The hosts stole up to half of a
+machine's processor time. Counts of evictions are of both stores, whose logs were mixed.
+
+| Run | Conditions | Outcome |
+|---|---|---|
+| A | No injected fault. Raw TCP from all to all gave 103 MiB/s a node | Failed with `EIO` |
+| B | The 14 machines with the most stolen time replaced | Passed, every byte right: 159 s, against a limit of 23 s |
+| C | As B, with links of 300 Mbit/s | 32 evictions of 23 healthy nodes; the benchmark's own connections then timed out |
+
+**Run A.** Five machines that lost 0.7 to 1.1 of their 2 cores were evicted ten times for a degraded data path. One was out
+of the store as the workers began, and 60 s later its workers got `EIO` from `open`.
+
+**Run B.** Seconds from the start of each phase. The limit is the MiB that a node must send, at raw TCP's rate. The shares are of
+both cores of the median machine, until 90% had finished. *Kernel* is mostly the network and its tunnel.
+
+| Phase | Limit | Half | 90% | Last | Daemons | Workers | Kernel | Stolen | Idle | Disk busy | MiB sent: needed, mean, most | A request: median, p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Stage-in | 4.8 | | about 21 | 26.6 | | | | | | | 492 | |
+| Read projections | 2.4 | 4.9 | 6.9 | 12.1 | 8% | 3% | 34% | 13% | 40% | 0% | 250, 279, 334 | 0.57, 3.0 |
+| Read slabs | 1.2 | 11.6 | 15.3 | 16.8 | 4% | 4% | 17% | 7% | 66% | 0% | 122, 223, 1,880 | 0.0002, 2.0 |
+| Write intermediates | 4.7 | 8.2 | 10.8 | 20.6 | 19% | 3% | 32% | 12% | 32% | 7% | 488, 503, 589 | 1.6, 5.4 |
+| Read intermediates | 4.7 | 10.5 | 15.0 | 25.7 | 7% | 3% | 34% | 12% | 42% | 0% | 488, 843, 945 | 1.7, 9.8 |
+| Write checkpoints | 0.6 | 1.5 | 2.0 | 4.1 | 12% | 1% | 27% | 7% | 51% | 5% | 61, 60, 66 | 0.47, 2.1 |
+| Write the shared one | 1.2 | 4.4 | 4.7 | 5.2 | 10% | 3% | 24% | 8% | 55% | 2% | 126, 131, 178 | 0.07, 0.85 |
+| Read checkpoints | 0.6 | 1.1 | 1.7 | 2.8 | 4% | 2% | 26% | 9% | 59% | 0% | 61, 64, 78 | 0.28, 1.4 |
+| Read the shared one | 0.6 | 1.4 | 2.0 | 4.0 | 9% | 3% | 29% | 11% | 45% | 0% | 63, 73, 91 | 0.006, 0.53 |
+| Write results | 1.2 | 2.2 | 2.7 | 5.8 | 11% | 2% | 31% | 9% | 45% | 7% | 122, 122, 128 | 0.74, 2.4 |
+| Remove intermediates | 0 | 1.3 | 2.9 | 4.0 | 7% | 1% | 18% | 9% | 64% | 0% | 0, 7, 50 | 0.10, 0.78 |
+| Three phases of one rank | 0 | | | 3.9 | | | | | | | | |
+| Stage-out | 1.2 | | about 21 | 27.2 | | | | | | | 122 | |
+| All | 23 | | | 159 | | | | | | | 2,395 | |
+
+What idle machines waited for is inferred from the traffic:
+
+- The tail is 37 s of the workers' 105 s. In each phase that moves data, the last five machines lost 41 to 59% of their time to their hosts, and the median one 7 to 13%.
+- Slabs wait for one holder, which sent 15 times a node's share. That alone takes 18 s.
+- Reading intermediates sends 1.7 times the bytes that are read, and slabs 1.8 times. Not traced.
+- For 18 s of the stage-out every machine sent 15 MiB/s at 28% busy, and for 9 s almost nothing.
+- A serial `mkdir` takes 46 to 71 ms on the idle store. Not traced.
+- The benchmark's barrier costs up to 1.7 s for each phase.
+
+**Run C.**
+
+| Phase | Limit | Half | 90% | Last | Idle | The median link's use | MiB sent: needed, mean, most |
+|---|---|---|---|---|---|---|---|
+| Stage-in | 13.7 | | about 45 | 117 | | | 492 |
+| Read projections | 7.0 | 10.8 | 13.0 | 18.5 | 42% | 62% | 250, 296, 371 |
+| Read slabs | 3.4 | 57.4 | 60.3 | 64.3 | 59% | 22% | 122, 502, 2,363 |
+| All phases, had they run | 67 | | | | | | 2,395 |
+
+During the slab reads a healthy node was evicted about every 2 s, and stayed out for 5 to 16 s. The stage-in waited 70 s
+for one machine, which one of the stores had evicted for 71 s. The coordinator then lost a healthy machine to a TCP timeout
+of 15 s, so question 2 is answered only for the evictions. No call of the store had failed until then.
+
+Runs A and C led to [the present rules for suspects](slow-nodes.md), which have not yet run on separate machines.
