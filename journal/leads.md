@@ -45,6 +45,8 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
   196 repetitions passed. A review found such a window only for
   [a moved checkpoint](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md).
+- Stores into mappings were lost in the cached mode, also on Linux 6.12; no details survive. Six processes on three nodes then mixed stores
+  into disjoint rows with writes, reads, syncs, reopens, remappings, extensions and changes of attributes. 16 runs on Linux 7.3 and 12 on 6.12 lost nothing.
 - h5py reported a truncated file when writers contended under `--write-behind`; no control was run.
 - A job that was begun by release 0.1.0 and is resumed with another `--report` path does not report the earlier results.
 - A withheld result that the user moves into place does not enter the report.

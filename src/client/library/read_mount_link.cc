@@ -16,7 +16,9 @@ int open_verified(const PrivateDescriptor* directory, const ipc::IdName& name, F
   const int saved_errno = errno;
   auto descriptor = static_cast<int>(
       ::syscall(SYS_openat, directory->get_unverified_number(), name.data(), flags));
-  if (descriptor >= 0) {
+  if (descriptor < 0) {
+    descriptor = -errno;
+  } else {
     const std::optional<InodeIdentity> identity = identify_descriptor(descriptor);
     if (!identity || identity->device != directory->get_device() ||
         decode_inode_number(identity->inode) != file) {

@@ -9,6 +9,7 @@
 
 #include "client/library/mount_table.h"
 #include "client/library/user_memory.h"
+#include "client/preload/descriptor_moves.h"
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
 #include "frontend/fuse/mount/reopen_interface.h"
@@ -42,6 +43,7 @@ MAYFLY_INTERPOSE(int, ioctl, int descriptor, unsigned long command, ...) {
   void* const argument = va_arg(arguments, void*);
   va_end(arguments);
   if (command == TCGETS && refuse_terminal_call(descriptor)) return -1;
+  if (command == FIONREAD) move_descriptor(descriptor);  // The kernel uses its cached size.
   // The kernel accepts only the state that the file has, and the application takes that to be off.
   if (static_cast<unsigned>(command) == FIOASYNC && has_permanent_direct_open_flag(descriptor) &&
       client::is_memory_readable(argument, sizeof(int))) {

@@ -15,8 +15,10 @@
 #include "client/preload/direct_opens.h"
 #include "client/preload/interpose.h"
 #include "client/preload/mapping_calls.h"
+#include "client/preload/mapping_reports.h"
 #include "client/preload/read_mount_opens.h"
 #include "client/preload/revalidation.h"
+#include "client/preload/status_calls.h"
 #include "client/preload/watch_calls.h"
 
 namespace mayfly::preload {
@@ -161,6 +163,9 @@ MAYFLY_INTERPOSE(int, fcntl, int descriptor, int command, ...) {
     return duplicate_to_free_number(descriptor, forward);
   }
   if (!revalidate_for_lock(descriptor, command, argument)) return -1;
+  // A move would lose these settings, and no writer's open breaks a lease on the read mount.
+  if (command == F_SETLEASE || command == F_SETOWN || command == F_SETOWN_EX || command == F_SETSIG)
+    move_descriptor(descriptor);
   const int result = forward_unless_private(descriptor, forward);
   return command == F_GETFL ? hide_direct_open_flag(descriptor, result) : result;
 }
@@ -182,6 +187,9 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
   for (long& value : values) value = va_arg(arguments, long);
   va_end(arguments);
   const auto get_integer = [&](size_t index) { return static_cast<int>(values[index]); };
+  const auto forward = [&] {
+    return libc_syscall(number, values[0], values[1], values[2], values[3], values[4], values[5]);
+  };
   switch (number) {
     case SYS_close:
       return wrap_close(get_integer(0));
@@ -194,12 +202,21 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
 #endif
     case SYS_clone:
     case SYS_clone3:
-    case SYS_execve:
-    case SYS_execveat:
     case SYS_sendmsg:
     case SYS_sendmmsg:
       prepare_inheritance();
       break;
+    case SYS_execve:
+    case SYS_execveat:
+      prepare_inheritance();
+      return run_with_end_report(forward);
+    case SYS_exit_group:
+      prepare_exit();
+      break;
+    case SYS_statx:
+      // The library's own calls, which need the device of a read mount, all have this flag.
+      if ((get_integer(2) & AT_STATX_DONT_SYNC) != 0) break;
+      return correct_statx_result(forward(), std::bit_cast<struct statx*>(values[4]));
     case SYS_dup3:
       return wrap_dup3(get_integer(0), get_integer(1), get_integer(2));
     case SYS_mmap:
@@ -230,7 +247,7 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       prepare_descriptors(number, values.data());
       break;
   }
-  return libc_syscall(number, values[0], values[1], values[2], values[3], values[4], values[5]);
+  return forward();
 }
 
 }  // namespace mayfly::preload

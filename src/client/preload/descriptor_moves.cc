@@ -88,32 +88,46 @@ bool may_hold_lock(int descriptor) {
   return call_kernel(SYS_fcntl, descriptor, F_OFD_GETLK, &probe) != 0 || probe.l_type != F_UNLCK;
 }
 
-/// Opens the file of the movable `descriptor` by its path if that still names it, and else by id.
-FileDescriptor open_replacement(int descriptor, int flags) {
-  client::InodeIdentity file = get_entry(descriptor).file.get_identity();
+/// Returns whether the daemon can open the file of `descriptor` without another node. Needs a mutex
+/// of its entry.
+bool is_mirrored(int descriptor) {
+  const client::InodeIdentity file = get_entry(descriptor).file.get_identity();
   const client::Connection* const connection = client::connect_to_device(file.device);
-  if (connection == nullptr) return {};
-  file.device = client::find_mount_of_device(file.device)->device;
-  const Origin& origin = origins[descriptor];
-  // The close of another file would release the process's record locks on that.
-  if (client::identify_store_path(origin.directory, origin.path.data()) == file) {
-    FileDescriptor opened(::openat(origin.directory, origin.path.data(), flags));
-    if (opened && client::identify_descriptor(opened.get()) == file) return opened;
-  }
-  return FileDescriptor(
-      connection->get_read_mount().open_on_main_mount(decode_inode_number(file.inode), flags));
+  return connection != nullptr &&
+         connection->get_mirror().find_attributes(decode_inode_number(file.inode));
 }
 
-bool replace_description(int descriptor, const LockedDescription& description) {
+/// Opens the file of the movable `descriptor` by its path if that still names it, and else by id.
+/// Returns a descriptor or a negated errno value.
+int open_replacement(int descriptor, int flags) {
+  client::InodeIdentity file = get_entry(descriptor).file.get_identity();
+  const client::Connection* const connection = client::connect_to_device(file.device);
+  if (connection == nullptr) return -ENOTCONN;
+  file.device = client::find_mount_of_device(file.device)->device;
+  const Origin& origin = origins[descriptor];
+  errno = 0;
+  // The close of another file would release the process's record locks on that.
+  if (client::identify_path(origin.directory, origin.path.data(),
+                            AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) == file) {
+    FileDescriptor opened(::openat(origin.directory, origin.path.data(), flags));
+    if (opened && client::identify_descriptor(opened.get()) == file) return opened.release();
+  }
+  if (errno == EIO && !is_mirrored(descriptor)) return -EIO;
+  return connection->get_read_mount().open_on_main_mount(decode_inode_number(file.inode), flags);
+}
+
+MoveResult replace_description(int descriptor, const LockedDescription& description) {
   const int status_flags = ::fcntl(descriptor, F_GETFL);
-  const FileDescriptor replacement = open_replacement(
+  const int opened = open_replacement(
       descriptor, ipc::kMoveOpenFlags | kDirectOpenFlag | O_CLOEXEC | (status_flags & O_NOFOLLOW));
-  if (!replacement || ::fcntl(replacement.get(), F_SETFL, status_flags) != 0 ||
+  if (opened < 0) return opened == -EIO ? MoveResult::kUnreachable : MoveResult::kRefused;
+  const FileDescriptor replacement(opened);
+  if (::fcntl(replacement.get(), F_SETFL, status_flags) != 0 ||
       ::lseek(replacement.get(), ::lseek(descriptor, 0, SEEK_CUR), SEEK_SET) < 0) {
-    return false;
+    return MoveResult::kRefused;
   }
   const std::optional<client::MountedFile> file = client::find_mounted_file(replacement.get());
-  if (!file) return false;
+  if (!file) return MoveResult::kRefused;
   description.visit_members([&](int number) {
     DescriptorEntry& entry = get_entry(number);
     const bool has_duplicate = entry.has_duplicate;
@@ -122,7 +136,7 @@ bool replace_description(int descriptor, const LockedDescription& description) {
     entry.description_id = 0;
     entry.offset_user_count = has_duplicate ? 1 : 0;
   });
-  return true;
+  return MoveResult::kDone;
 }
 
 void pin_description(const LockedDescription& description) {
@@ -132,18 +146,36 @@ void pin_description(const LockedDescription& description) {
   });
 }
 
-bool move_description(int descriptor, bool pins_on_failure) {
-  bool stays_movable = false;
+/// With `has_timed_out`, an earlier move of the same call has ended with `kUnreachable`.
+MoveResult move_description(int descriptor, bool pins_on_failure, bool has_timed_out = false) {
+  MoveResult result = MoveResult::kDone;
   run_in_scope(is_movable(descriptor), [&] {
     const std::lock_guard lock(move_mutex);
     const LockedDescription description(descriptor);
     if (!is_member[descriptor]) return;
-    if (may_hold_lock(descriptor)) return pin_description(description);
-    if (replace_description(descriptor, description)) return;
-    if (pins_on_failure) return pin_description(description);
-    stays_movable = true;
+    errno = 0;
+    if (may_hold_lock(descriptor)) {
+      if (errno != ENOTCONN) return pin_description(description);
+      result = MoveResult::kDisconnected;
+    } else if (has_timed_out && !is_mirrored(descriptor)) {
+      result = MoveResult::kUnreachable;
+    } else {
+      result = replace_description(descriptor, description);
+    }
+    if (result != MoveResult::kDone && pins_on_failure) pin_description(description);
   });
-  return !stays_movable;
+  return result;
+}
+
+/// Moves the descriptors for which `is_selected` holds, and waits for at most one I/O timeout.
+MoveResult move_descriptions(bool pins_on_failure, auto is_selected) {
+  bool has_timed_out = false;
+  for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
+    if (!is_selected(descriptor)) continue;
+    has_timed_out |=
+        move_description(descriptor, pins_on_failure, has_timed_out) == MoveResult::kUnreachable;
+  }
+  return has_timed_out ? MoveResult::kUnreachable : MoveResult::kDone;
 }
 
 /// Needs both mutexes of the entry of `descriptor`.
@@ -156,6 +188,12 @@ void assign_movable_file(int descriptor, const client::MountedFile& file, uint64
 }
 
 }  // namespace
+
+bool report_mount_error(MoveResult result) {
+  if (result == MoveResult::kDone || result == MoveResult::kRefused) return false;
+  errno = result == MoveResult::kUnreachable ? EIO : ENOTCONN;
+  return true;
+}
 
 bool is_movable(int descriptor) {
   return is_tracked(descriptor) && get_entry(descriptor).description_id != 0;
@@ -171,12 +209,16 @@ void track_movable_file(int descriptor, const client::MountedFile& file, int dir
   });
 }
 
-bool move_descriptor(int descriptor) {
+MoveResult move_descriptor(int descriptor) {
   return move_description(descriptor, /*pins_on_failure=*/false);
 }
 
 void move_or_pin_descriptor(int descriptor) {
   move_description(descriptor, /*pins_on_failure=*/true);
+}
+
+MoveResult move_all_descriptors(bool pins_on_failure) {
+  return move_descriptions(pins_on_failure, is_movable);
 }
 
 void move_linked_descriptor(const char* path) {
@@ -191,14 +233,14 @@ void move_linked_descriptor(const char* path) {
 }
 
 void move_relative_descriptors() {
-  for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
+  move_descriptions(/*pins_on_failure=*/false, [](int descriptor) {
     bool is_relative = false;
     run_in_scope(is_movable(descriptor), [&] {
       const std::lock_guard lock(get_entry(descriptor).mutex);
       is_relative = origins[descriptor].directory == AT_FDCWD && origins[descriptor].path[0] != '/';
     });
-    if (is_relative) move_descriptor(descriptor);
-  }
+    return is_relative;
+  });
 }
 
 int duplicate_movable_descriptor(int source, absl::FunctionRef<int()> duplicate) {

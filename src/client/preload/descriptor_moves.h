@@ -7,7 +7,8 @@
 // the flags and the numbers. Both descriptions are real, and `dup3` is atomic. See
 // journal/read-mount-opens.md.
 //
-// These functions keep errno. They need no `CallScope`, and do nothing where none is available.
+// Unless they say otherwise, these functions keep errno. They need no `CallScope`, and do nothing
+// where none is available.
 
 #include <string_view>
 
@@ -28,13 +29,25 @@ bool is_movable(int descriptor);
 void track_movable_file(int descriptor, const client::MountedFile& file, int directory,
                         std::string_view path);
 
-/// Moves `descriptor` if it is movable. Returns false if it stays movable, as without a free
-/// descriptor number.
-bool move_descriptor(int descriptor);
+enum class MoveResult : uint8_t {
+  kDone,          ///< The descriptor is not movable any more, if it ever was.
+  kRefused,       ///< As without a free descriptor number.
+  kUnreachable,   ///< The mount has given EIO, after the I/O timeout.
+  kDisconnected,  ///< The daemon has exited.
+};
+
+/// Returns whether the mount would fail the call that the move was for, and then sets errno.
+bool report_mount_error(MoveResult result);
+
+/// Moves `descriptor` if it is movable.
+MoveResult move_descriptor(int descriptor);
 
 /// As above, but a descriptor that cannot be moved stays on the read mount for good, and the
 /// kernel serves its offset.
 void move_or_pin_descriptor(int descriptor);
+
+/// Moves every descriptor, within one I/O timeout. Returns `kUnreachable` if that has passed.
+MoveResult move_all_descriptors(bool pins_on_failure);
 
 /// Moves the descriptor, if any, whose link in /proc or /dev/fd the argument `path` may name.
 void move_linked_descriptor(const char* path);

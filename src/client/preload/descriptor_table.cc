@@ -119,6 +119,7 @@ int64_t move_offset(int descriptor, int64_t offset, int whence) {
 
 void prepare_inheritance() {
   client::restart_path_count();
+  move_all_descriptors(/*pins_on_failure=*/true);
   for (int descriptor = 0; descriptor < descriptor_limit; ++descriptor) add_offset_user(descriptor);
 }
 

@@ -10,6 +10,7 @@
 
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
+#include "client/preload/mapping_reports.h"
 
 namespace mayfly::preload {
 namespace {
@@ -30,42 +31,43 @@ int execute_list(const char* first_argument, va_list& arguments, auto execute) {
   return execute(vector);
 }
 
+int execute_program(auto execute) {
+  prepare_inheritance();
+  return run_with_end_report(execute);
+}
+
 }  // namespace
 
 MAYFLY_INTERPOSE(int, execve, const char* path, ArgumentVector arguments,
                  ArgumentVector environment) {
-  prepare_inheritance();
-  return next_execve(path, arguments, environment);
+  return execute_program([&] { return next_execve(path, arguments, environment); });
 }
 
 MAYFLY_INTERPOSE(int, execv, const char* path, ArgumentVector arguments) {
-  prepare_inheritance();
-  return next_execv(path, arguments);
+  return execute_program([&] { return next_execv(path, arguments); });
 }
 
 MAYFLY_INTERPOSE(int, execvp, const char* name, ArgumentVector arguments) {
-  prepare_inheritance();
-  return next_execvp(name, arguments);
+  return execute_program([&] { return next_execvp(name, arguments); });
 }
 
 MAYFLY_INTERPOSE(int, execvpe, const char* name, ArgumentVector arguments,
                  ArgumentVector environment) {
-  prepare_inheritance();
-  return next_execvpe(name, arguments, environment);
+  return execute_program([&] { return next_execvpe(name, arguments, environment); });
 }
 
 MAYFLY_INTERPOSE(int, fexecve, int descriptor, ArgumentVector arguments,
                  ArgumentVector environment) {
-  prepare_inheritance();
-  return next_fexecve(descriptor, arguments, environment);
+  return execute_program([&] { return next_fexecve(descriptor, arguments, environment); });
 }
 
 MAYFLY_INTERPOSE(int, execveat, int directory, const char* path, ArgumentVector arguments,
                  ArgumentVector environment, int flags) {
-  prepare_inheritance();
-  return next_execveat.is_defined()
-             ? next_execveat(directory, path, arguments, environment, flags)
-             : call_kernel(SYS_execveat, directory, path, arguments, environment, flags);
+  return execute_program([&] {
+    return next_execveat.is_defined()
+               ? next_execveat(directory, path, arguments, environment, flags)
+               : call_kernel(SYS_execveat, directory, path, arguments, environment, flags);
+  });
 }
 
 MAYFLY_EXPORT(int, execl, const char* path, const char* first_argument, ...) {

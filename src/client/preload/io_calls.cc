@@ -17,10 +17,10 @@ ssize_t run_read(int descriptor, const iovec* segments, int count, std::optional
   };
   if (!is_tracked(descriptor)) return call_kernel();
   ::pthread_testcancel();
-  return run_or_forward(true, operation, [&] {
-    if (!offset) return use_kernel_offset(descriptor, call_kernel);
-    move_descriptor(descriptor);  // Only the main mount prepares a mapping for a read into it.
-    return call_kernel();
+  return run_or_forward(true, operation, [&]() -> ssize_t {
+    // Only the main mount prepares a mapping for a read into it.
+    if (report_mount_error(move_descriptor(descriptor))) return -1;
+    return offset ? call_kernel() : use_kernel_offset(descriptor, call_kernel);
   });
 }
 
@@ -103,7 +103,10 @@ MAYFLY_INTERPOSE(off_t, lseek, int descriptor, off_t offset, int whence) {
   if (whence == SEEK_CUR && offset == 0) return forward();
   return run_or_forward((whence == SEEK_SET || whence == SEEK_CUR) && is_tracked(descriptor),
                         [&] { return move_offset(descriptor, offset, whence); },
-                        [&] { return use_kernel_offset(descriptor, forward); });
+                        [&]() -> off_t {
+                          if (report_mount_error(move_descriptor(descriptor))) return -1;
+                          return use_kernel_offset(descriptor, forward);
+                        });
 }
 MAYFLY_ALIAS(lseek64, lseek);
 

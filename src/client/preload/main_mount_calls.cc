@@ -1,6 +1,7 @@
 // The replacements of the calls that need the main mount, and have no other job than to move their
 // descriptor there. See descriptor_moves.h.
 
+#include <sys/epoll.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
@@ -13,10 +14,11 @@
 namespace mayfly::preload {
 namespace {
 
-/// For a call whose `path` may be empty or null, so that it acts on `directory` itself.
-void move_named_descriptor(int directory, const char* path) {
-  move_descriptor(directory);
+/// For a call whose `path` may be empty or null, so that it acts on `directory` itself. Returns
+/// false if it has set errno.
+bool move_named_descriptor(int directory, const char* path) {
   move_linked_descriptor(path);
+  return !report_mount_error(move_descriptor(directory));
 }
 
 }  // namespace
@@ -24,10 +26,10 @@ void move_named_descriptor(int directory, const char* path) {
 // NOLINTBEGIN(bugprone-macro-parentheses): `arguments` is an argument list.
 
 /// Replaces `name`, whose parameters include `descriptor`.
-#define MAYFLY_MOVE_DESCRIPTOR(name, arguments, ...) \
-  MAYFLY_INTERPOSE(int, name, __VA_ARGS__) {         \
-    move_descriptor(descriptor);                     \
-    return next_##name arguments;                    \
+#define MAYFLY_MOVE_DESCRIPTOR(name, arguments, ...)                \
+  MAYFLY_INTERPOSE(int, name, __VA_ARGS__) {                        \
+    if (report_mount_error(move_descriptor(descriptor))) return -1; \
+    return next_##name arguments;                                   \
   }
 
 /// Replaces `name`, whose parameters include `path`.
@@ -40,7 +42,7 @@ void move_named_descriptor(int directory, const char* path) {
 /// Replaces `name`, whose first parameters are `directory` and `path`.
 #define MAYFLY_MOVE_NAMED(Value, name, arguments, ...)                          \
   MAYFLY_INTERPOSE(Value, name, int directory, const char* path, __VA_ARGS__) { \
-    move_named_descriptor(directory, path);                                     \
+    if (!move_named_descriptor(directory, path)) return -1;                     \
     return next_##name arguments;                                               \
   }
 
@@ -59,7 +61,14 @@ MAYFLY_MOVE_DESCRIPTOR(fstatfs, (descriptor, output), int descriptor, struct sta
 MAYFLY_ALIAS(fstatfs64, fstatfs);
 MAYFLY_MOVE_DESCRIPTOR(fstatvfs, (descriptor, output), int descriptor, struct statvfs* output)
 MAYFLY_ALIAS(fstatvfs64, fstatvfs);
+/// A registration ends with its open file description.
+MAYFLY_INTERPOSE(int, epoll_ctl, int instance, int operation, int descriptor, epoll_event* event) {
+  move_descriptor(descriptor);
+  return next_epoll_ctl(instance, operation, descriptor, event);
+}
 
+MAYFLY_MOVE_LINK(int, creat, (path, mode), const char* path, mode_t mode)
+MAYFLY_ALIAS(creat64, creat);
 MAYFLY_MOVE_LINK(int, chmod, (path, mode), const char* path, mode_t mode)
 MAYFLY_MOVE_LINK(int, chown, (path, user, group), const char* path, uid_t user, gid_t group)
 MAYFLY_MOVE_LINK(int, truncate, (path, size), const char* path, off_t size)

@@ -42,8 +42,13 @@ void* map_cached_descriptor(int descriptor, auto map_descriptor) {
   // A mapping of the read mount would not show the stores of a later writable one on this node.
   int reopened = open_main_descriptor(descriptor);
   if (reopened < 0 && is_movable(descriptor)) {
-    errno = ENFILE;
-    return MAP_FAILED;
+    // This waits for another thread's move, which replaces the descriptor before its entry.
+    const MoveResult moved =
+        reopened == -EIO ? MoveResult::kUnreachable : move_descriptor(descriptor);
+    if (moved != MoveResult::kDone) {
+      if (!report_mount_error(moved)) errno = ENFILE;
+      return MAP_FAILED;
+    }
   }
   if (reopened < 0) reopened = open_mapping_descriptor(descriptor);
   if (reopened < 0) return map_descriptor(descriptor);
@@ -91,12 +96,15 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
   return result;
 }
 
-[[gnu::destructor]] void write_back_all_mappings() {
-  // The mappings of a child of `vfork` are those of its parent.
-  if (client::CallScope::is_available()) write_back_mappings(nullptr, SIZE_MAX);
-}
+[[gnu::destructor]] void end_mappings_at_exit() { prepare_exit(); }
 
 }  // namespace
+
+void prepare_exit() {
+  // The mappings of a child of `vfork` are those of its parent.
+  if (client::CallScope::is_available()) write_back_mappings(nullptr, SIZE_MAX);
+  report_process_end(true);
+}
 
 bool is_mmap_intercepted() {
   static constinit std::atomic<bool> is_confirmed = false;
@@ -136,8 +144,8 @@ MAYFLY_ALIAS(mmap64, mmap);
 // The last parameter is optional, and libc reads it only for the flags that need it.
 MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length, int flags,
                  void* new_address) {
-  withdraw_mapping_reports(address, length);
   void* const result = next_mremap(address, length, new_length, flags, new_address);
+  if (result != MAP_FAILED) move_mapping_reports(address, length, result, new_length);
   if (result != MAP_FAILED && may_overlap_shared_mapping(address, 1)) {
     record_shared_mapping(result, new_length);
     track_moved_mapping(address, result, new_length);
@@ -151,7 +159,7 @@ MAYFLY_INTERPOSE(int, munmap, void* address, size_t length) {
 }
 
 MAYFLY_INTERPOSE(void, _exit, int status) {
-  write_back_all_mappings();
+  prepare_exit();
   next__exit(status);
 }
 MAYFLY_ALIAS(_Exit, _exit);

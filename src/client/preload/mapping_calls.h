@@ -21,6 +21,9 @@ bool is_mmap_intercepted();
 /// Precedes a `munmap`. It keeps errno.
 void prepare_unmapping(const void* address, size_t length);
 
+/// Precedes the end of the process. It keeps errno.
+void prepare_exit();
+
 /// Serves `syscall(SYS_mmap, ...)`, with which UCX replaces libc's function.
 long map_with_system_call(const MappingRequest& request);
 

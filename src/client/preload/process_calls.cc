@@ -7,6 +7,7 @@
 
 #include "client/preload/descriptor_table.h"
 #include "client/preload/interpose.h"
+#include "client/preload/mapping_reports.h"
 
 namespace mayfly::preload {
 
@@ -57,6 +58,11 @@ MAYFLY_INTERPOSE_SPAWN(old_posix_spawnp, posix_spawnp, "@", "GLIBC_2.2.5")
 MAYFLY_INTERPOSE_SPAWN(posix_spawn, posix_spawn, "@@", "GLIBC_2.17")
 MAYFLY_INTERPOSE_SPAWN(posix_spawnp, posix_spawnp, "@@", "GLIBC_2.17")
 #endif
+
+/// The parent exits through a call inside libc.
+MAYFLY_INTERPOSE(int, daemon, int keeps_directory, int keeps_streams) {
+  return run_with_end_report([&] { return next_daemon(keeps_directory, keeps_streams); });
+}
 
 MAYFLY_INTERPOSE(int, system, const char* command) {
   prepare_inheritance();

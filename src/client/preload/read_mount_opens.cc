@@ -80,15 +80,17 @@ void expect_move(int descriptor) {
 
 bool prepare_flock(int descriptor) {
   expect_move(descriptor);
-  if (move_descriptor(descriptor)) return true;
-  errno = ENOLCK;
+  const MoveResult result = move_descriptor(descriptor);
+  if (result == MoveResult::kDone) return true;
+  if (!report_mount_error(result)) errno = ENOLCK;
   return false;
 }
 
 bool prepare_record_lock(int descriptor) {
   if (!uses_record_locks && client::is_regular_store_file(descriptor)) {
     uses_record_locks = true;
-    for (int number = 0; number < get_descriptor_limit(); ++number) move_descriptor(number);
+    const MoveResult result = move_all_descriptors(/*pins_on_failure=*/false);
+    if (is_movable(descriptor) && report_mount_error(result)) return false;
   }
   return prepare_flock(descriptor);
 }

@@ -1,5 +1,7 @@
 // The replacements of the calls that query the attributes of a file.
 
+#include "client/preload/status_calls.h"
+
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -124,6 +126,11 @@ int check_access(const FileArguments& arguments, int mode, auto forward) {
 }
 
 }  // namespace
+
+long correct_statx_result(long result, struct statx* output) {
+  if (result == 0) correct_device(*output);
+  return result;
+}
 
 MAYFLY_INTERPOSE(int, stat, const char* path, struct stat* output) {
   return query_status({.path = path}, output, next_stat, path, output);

@@ -29,7 +29,7 @@
 namespace mayfly::ipc {
 
 /// Increase it with every change of a shared layout. A client of another version uses the mount.
-inline constexpr uint32_t kProtocolVersion = 8;
+inline constexpr uint32_t kProtocolVersion = 9;
 
 /// The error code of a request that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;

@@ -151,7 +151,7 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
 
 Task<> Session::end_session(std::shared_ptr<Session> self) {
   context_.prefetcher.remove_log(process_.id, header_.access_log);
-  context_.kernel_files.remove_mapped_files(process_.id, header_.mapped_files);
+  co_await context_.kernel_files.remove_mapped_files(process_.id, header_.mapped_files);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
   if (credit_timer_) executor_.cancel_timer(*credit_timer_);
   header_.has_ended = 1;  // A client that has closed its socket may still be copying.

@@ -64,33 +64,61 @@ def test_readahead_without_a_reference_to_its_inode():
                         cpu_count=2, memory_mib=2048)
 
 
-# Its daemon is stopped until the mapper has been reaped, as if it had no processor.
-KILLED_MAPPER = """
+# The daemon is stopped until the mapper has been reaped, as if it had no processor.
+ENDING_MAPPERS = """
 import ctypes, json, os, signal, subprocess, sys
 
-nodes = json.loads(subprocess.check_output([sys.argv[1], "status", "--json"]))["nodes"]
-if os.fork() == 0:
-    descriptor = os.open(nodes[0]["mount"] + "/half", os.O_RDWR | os.O_CREAT)
-    os.ftruncate(descriptor, 4)
-    libc = ctypes.CDLL(None)
-    libc.mmap.restype = ctypes.c_void_p
-    address = libc.mmap(None, 4, 3, 1, descriptor, None)
-    os.close(descriptor)
-    ctypes.memmove(address, b"xx", 2)
-    os.kill(nodes[0]["pid"], signal.SIGSTOP)
+node = json.loads(subprocess.check_output([sys.argv[1], "status", "--json"]))["nodes"][0]
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.mremap.restype = ctypes.c_void_p
+
+def die():
+    os.kill(node["pid"], signal.SIGSTOP)
     os.kill(os.getpid(), signal.SIGKILL)
-os.wait()
-os.kill(nodes[0]["pid"], signal.SIGCONT)
+
+def die_after_remapping(address):
+    ctypes.memmove(libc.mremap(address, 4, 1 << 20, 1), b"y", 1)
+    die()
+
+ENDINGS = {
+    "killed": lambda address: die(),
+    "remapped": die_after_remapping,
+    "failed_exec": lambda address: (libc.execl(b"/missing", b"", None), die()),
+    "unmapped": lambda address: (libc.munmap(address, 4), die()),
+    "exit": lambda address: libc.exit(0),
+    "quick_exit": lambda address: libc.quick_exit(0),
+    "exec": lambda address: os.execl("/bin/true", "true"),
+}
+for name, end_process in ENDINGS.items():
+    if os.fork() == 0:
+        descriptor = os.open(f"{node['mount']}/{name}", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, 4)
+        address = ctypes.c_void_p(libc.mmap(None, 4, 3, 1, descriptor, None))
+        os.close(descriptor)
+        ctypes.memmove(address, b"xx", 2)
+        end_process(address)
+    os.wait()
+    os.kill(node["pid"], signal.SIGCONT)
 """
 
 
-def test_killed_mapper_is_detected_on_an_old_kernel(request):
+def list_published_files_of_mappers(*options):
     mayfly = BIN_DIRECTORY / "mayfly"
-    result = run_in_guest([mayfly, "run", "--launcher", "local", "--interface", "lo", "--nodes", 2,
-                           "--memory", "256M", "--state-dir", "/scratch/state", "--no-preload",
-                           "--stage-out", "/", "/scratch/archive", "--", "/usr/bin/python3", "-c",
-                           KILLED_MAPPER, mayfly])
-    assert result.returncode in (0, 123), result.stdout
+    job = [mayfly, "run", "--launcher", "local", "--interface", "lo", "--nodes", 2, "--memory",
+           "256M", "--state-dir", "/scratch/state", *options, "--stage-out", "/",
+           "/scratch/archive", "--", "/usr/bin/python3", "-c", ENDING_MAPPERS, mayfly]
+    script = '"$@"; code=$?; echo published: $(ls /scratch/archive); exit $code'
+    result = run_in_guest(["sh", "-c", script, "sh", *job])
+    assert result.returncode in (0, 123) and "Traceback" not in result.stdout, result.stdout
+    return set(result.stdout.rpartition("published:")[2].split())
+
+
+def test_killed_preloaded_mapper_is_detected_on_an_old_kernel():
+    assert list_published_files_of_mappers() == {"unmapped", "exit", "quick_exit", "exec"}
+
+
+def test_killed_mapper_is_detected_on_an_old_kernel(request):
+    names = list_published_files_of_mappers("--no-preload")
     request.applymarker(pytest.mark.xfail(
         strict=False, raises=AssertionError, reason="the exit status of a reaped process is lost"))
-    assert result.returncode == 123
+    assert "killed" not in names

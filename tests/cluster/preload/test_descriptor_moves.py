@@ -1,15 +1,21 @@
 """A descriptor of the read mount moves to the main mount before a use that needs that one."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import errno
 import fcntl
 import mmap
 import os
 import resource
+import select
+import signal
 import socket
+import struct
 import subprocess
 import sys
+import termios
+import threading
 import time
 
 import pytest
@@ -19,7 +25,7 @@ from support.expected_failures import require_success
 from support.posix import expect_errno
 from support.preload import FAST_PATH_PREFIX, run_without_daemon
 from support.store import Store
-from support.system import wait_until
+from support.system import pause_process, wait_until
 
 from .test_read_mount_opens import CONTENTS, LIBC, is_locked, is_on_read_mount, open_on_read_mount
 
@@ -325,10 +331,45 @@ def change_mode_of_replaced_file(descriptor):
     assert os.path.samefile(os.readlink(get_link(descriptor)), "tree/old")
 
 
+def count_readable_bytes(descriptor):
+    with open("tree/file", "ab", buffering=0) as writer:
+        writer.write(b"more")
+        count = fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))
+    assert int.from_bytes(count, sys.byteorder) == len(CONTENTS) + 4
+
+
+def break_lease(descriptor):
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    with expect_errno(errno.EWOULDBLOCK):
+        os.open("tree/file", os.O_WRONLY | os.O_NONBLOCK)
+
+
+def poll_after_starting_child(descriptor):
+    with select.epoll() as events:
+        events.register(descriptor, select.EPOLLIN)
+        os.system("true")
+        assert len(events.poll(0)) == 1
+
+
+def create_through_link(descriptor):
+    assert ctypes.CDLL(None).creat(get_link(descriptor).encode(), 0o644) >= 0
+    assert os.stat("tree/file").st_size == 0
+
+
+def query_device_with_system_call(descriptor):
+    statx_number = {"x86_64": 332, "aarch64": 291}[os.uname().machine]
+    device_offset = 136
+    status = ctypes.create_string_buffer(256)
+    assert ctypes.CDLL(None).syscall(statx_number, descriptor, b"", AT_EMPTY_PATH, 0, status) == 0
+    assert os.makedev(*struct.unpack_from("II", status, device_offset)) == os.stat(".").st_dev
+
+
 @pytest.mark.parametrize("check", [
-    write_through_link, change_mode_through_link, link_through_link, change_owner_by_empty_path,
-    resolve_link, read_link_in_directory, query_mount_flags, set_extended_attribute,
-    change_mode_of_replaced_file, read_link_after_chdir])
+    count_readable_bytes, break_lease, poll_after_starting_child, create_through_link,
+    query_device_with_system_call, write_through_link, change_mode_through_link, link_through_link,
+    change_owner_by_empty_path, resolve_link, read_link_in_directory, query_mount_flags,
+    set_extended_attribute, change_mode_of_replaced_file, read_link_after_chdir])
 def test_call_has_the_result_of_the_main_mount(client, check):
     client.call(check, client.call(open_on_read_mount))
 
@@ -373,3 +414,98 @@ def test_mapping_has_the_size_of_a_file_that_has_grown_since_its_last_lookup(pat
     write_file(paths[0], b"", "r+b")
     write_file(paths[2], CONTENTS, "ab")
     assert client.call(map_whole_file) == 2 * CONTENTS
+
+
+def count_failed_mappings_beside_moves():
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_ssize_t
+
+    def count_failures(descriptor, is_moved):
+        failure_count = 0
+        while not is_moved.is_set():
+            address = libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None)
+            failure_count += address == -1
+            libc.munmap(ctypes.c_ssize_t(address), 1)
+        return failure_count
+
+    failure_count = 0
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        for _ in range(200):
+            descriptor, is_moved = open_on_read_mount(), threading.Event()
+            results = [pool.submit(count_failures, descriptor, is_moved) for _ in range(2)]
+            os.fstatvfs(descriptor)
+            is_moved.set()
+            failure_count += sum(result.result() for result in results)
+            os.close(descriptor)
+    return failure_count
+
+
+def test_mapping_succeeds_beside_a_move(client):
+    assert client.call(count_failed_mappings_beside_moves) == 0
+
+
+def start_child(_):
+    return os.system("true")
+
+
+def read_byte(descriptors):
+    with expect_errno(errno.EIO):
+        os.read(descriptors[0], 1)
+
+
+def lock_file(descriptors):
+    with expect_errno(errno.EIO):
+        fcntl.flock(descriptors[0], fcntl.LOCK_SH)
+
+
+def map_privately(descriptor, length):
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.mmap.restype = ctypes.c_ssize_t
+    if libc.mmap(None, length, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, None) == -1:
+        raise OSError(ctypes.get_errno(), "mmap")
+
+
+def is_disconnected(descriptor):
+    try:
+        os.fstat(descriptor)
+    except OSError as error:
+        return error.errno == errno.ENOTCONN
+    return False
+
+
+@contextlib.contextmanager
+def cut_off_first_node(store):
+    pids = [store.get_node(rank)["pid"] for rank in (1, 2)]
+    with pause_process(pids[0]), pause_process(pids[1]):
+        with expect_errno(errno.EIO):
+            wait_until(lambda: not (store.mounts[0] / "tree/file").stat())
+        yield
+
+
+def test_moves_of_one_call_share_one_timeout(start_store):
+    """With two timeouts of 3 s for each descriptor, the child would start after 20 minutes."""
+    store = start_store(3, "--io-timeout", "3s")
+    (store.mounts[1] / "tree").mkdir()
+    (store.mounts[1] / "tree/file").write_bytes(CONTENTS)
+    with Client(store.mounts[0], FAST_PATH_PREFIX) as client:
+        descriptors = [client.call(open_on_read_mount) for _ in range(200)]
+        with cut_off_first_node(store):
+            for function in (read_byte, lock_file, start_child):
+                assert not client.call(function, descriptors)
+
+
+def test_failed_move_has_the_error_of_the_mount_and_is_repeated(start_store):
+    store = start_store(3, "--io-timeout", "3s")
+    (store.mounts[1] / "tree").mkdir()
+    (store.mounts[1] / "tree/file").write_bytes(CONTENTS)
+    with Client(store.mounts[0], FAST_PATH_PREFIX) as client:
+        first, second = [client.call(open_on_read_mount) for _ in range(2)]
+        with cut_off_first_node(store):
+            client.call(read_byte, [first])
+        store.wait_until_protected(3)
+        client.call(os.fchmod, first, 0o600)
+        store.kill_node(0)
+        wait_until(lambda: client.call(is_disconnected, second))
+        for function, argument in [(os.fchmod, 0o600), (map_privately, 1)]:
+            with expect_errno(errno.ENOTCONN):
+                client.call(function, second, argument)

@@ -1,5 +1,7 @@
 #include "frontend/fuse/inspection/writer_processes.h"
 
+#include <csignal>
+
 #include "base/executor.h"
 #include "frontend/fuse/inspection/system_call.h"
 
@@ -24,11 +26,97 @@ void WriterProcesses::add_mapped_files(pid_t process, const ipc::MappedFileTable
 }
 
 // After `execve`, the new session may precede the end of the old one.
-void WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) {
+auto WriterProcesses::find_session(pid_t process, const ipc::MappedFileTable* table)
+    -> ClientSession* {
   const auto found = sessions_.find(process);
-  if (found == sessions_.end() || found->second.mapped_files != &table) return;
-  if (found->second.mapper.use_count() == 1) mapper_probes_.erase(process);
-  sessions_.erase(found);
+  return found != sessions_.end() && found->second.mapped_files == table ? &found->second : nullptr;
+}
+
+auto WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFileTable& table)
+    -> Task<std::vector<std::pair<FileId, ThreadState>>> {
+  std::vector<std::pair<FileId, ThreadState>> partial_files;
+  for (const std::atomic<uint64_t>& entry : table.files) {
+    const FileId file = {entry};
+    if (find_session(process, &table) == nullptr) co_return partial_files;
+    if (get_handles(file).empty()) continue;
+    const ThreadState state = co_await take_killed_client(file, process);
+    const std::vector<Handle*> handles = get_handles(file);
+    if (!is_killed(state) || handles.empty()) continue;
+    if (std::ranges::any_of(handles, &Handle::has_unsynced_writeback)) {
+      partial_files.emplace_back(file, state);
+    } else {
+      killed_clients_[{file, process}] = state;
+    }
+  }
+  if (const ClientSession* const session = find_session(process, &table)) {
+    if (session->mapper.use_count() == 1) mapper_probes_.erase(process);
+    sessions_.erase(process);
+  }
+  co_return partial_files;
+}
+
+/// For a `process` whose session reports a mapping, and no exit.
+Task<ThreadState> WriterProcesses::read_session_state(pid_t process) {
+  ThreadState state = sessions_.at(process).exit_state;
+  if (state != ThreadState::kUnknown) co_return state;
+  std::shared_ptr<const MapperProbe> mapper = sessions_.at(process).mapper;
+  co_await RunUnlocked([&] {
+    state = mapper ? mapper->read_mapper_state() : MapperProbe(process, false).read_mapper_state();
+    // Before Linux 6.15 the signal is unknown by now.
+    if (state == ThreadState::kUnknown && ::kill(process, 0) != 0 && errno == ESRCH)
+      state = ThreadState::kCrashed;
+  });
+  co_return state;
+}
+
+/// Returns, once, a killed state if `process` has died while its session reported `file`.
+Task<ThreadState> WriterProcesses::take_killed_client(FileId file, pid_t process) {
+  const auto found = sessions_.find(process);
+  if (found != sessions_.end() && found->second.has_unsettled_mapping(file)) {
+    const ipc::MappedFileTable* const table = found->second.mapped_files;
+    const ThreadState state = co_await read_session_state(process);
+    // The process may have unmapped the file, or begun a normal exit, before it ended.
+    ClientSession* const session = find_session(process, table);
+    if (is_killed(state) && session != nullptr && session->has_unsettled_mapping(file)) {
+      session->settled_files.insert(file);
+      co_return state;
+    }
+  }
+  const auto ended = killed_clients_.extract({file, process});
+  co_return ended ? ended.mapped() : ThreadState::kUnknown;
+}
+
+ThreadState WriterProcesses::take_ended_clients(FileId file) {
+  ThreadState worst_state = ThreadState::kUnknown;
+  for (auto client = killed_clients_.lower_bound({file, 0});
+       client != killed_clients_.end() && client->first.first == file;
+       client = killed_clients_.erase(client)) {
+    worst_state = std::max(worst_state, client->second);
+  }
+  return worst_state;
+}
+
+Task<ThreadState> WriterProcesses::take_killed_mapper_at_release(FileHandle handle) {
+  ThreadState worst_state = ThreadState::kUnknown;
+  const Handle* const found = find_handle(handle);
+  if (found == nullptr || !found->is_mappable) co_return worst_state;
+  const FileId file = found->file;
+  if (!found->has_unsynced_writeback) {
+    // The writebacks of a mapping precede the release of its handle, so none of them can follow.
+    const auto is_sibling = [&](const Handle* other) {
+      return other != found && other->is_mappable && other->opener == found->opener;
+    };
+    if (std::ranges::none_of(get_handles(file), is_sibling))
+      co_await take_killed_client(file, found->opener);
+    co_return worst_state;
+  }
+  std::vector<pid_t> processes;
+  for (const auto& [process, session] : sessions_) {
+    if (session.has_unsettled_mapping(file)) processes.push_back(process);
+  }
+  for (const pid_t process : processes)
+    worst_state = std::max(worst_state, co_await take_killed_client(file, process));
+  co_return std::max(worst_state, take_ended_clients(file));
 }
 
 /// Returns false unless the session of `process` reports a mapping of the file of `handle`.
@@ -67,6 +155,7 @@ void WriterProcesses::record_emptying(FileHandle handle) {
 
 ThreadState WriterProcesses::remove_handle(FileId file, FileHandle handle) {
   file_handles_.erase({file, handle});
+  if (!killed_clients_.empty() && get_handles(file).empty()) take_ended_clients(file);
   const auto removed = handles_.extract(handle);
   if (!removed) return ThreadState::kUnknown;
   for (auto& [process, mapper] : removed.mapped().mappers) {
@@ -158,6 +247,11 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   ThreadState state = co_await probe_.get_state(thread);
   const pid_t process = co_await probe_.get_process_id(thread);
   if (state == ThreadState::kUnknown) co_return {};
+  if (const auto session = sessions_.find(process);
+      session != sessions_.end() && state >= ThreadState::kExited) {
+    session->second.exit_state = state;
+    session->second.settled_files.insert(find_handle(handle)->file);
+  }
   // Every descendant of `program 2> log` holds the empty log, which was not emptied for it.
   if (state == ThreadState::kTerminated && find_handle(handle)->is_unwritten &&
       !find_handle(handle)->writers.contains(process)) {
@@ -242,7 +336,7 @@ Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
   absl::btree_set<std::pair<pid_t, std::shared_ptr<const MapperProbe>>> mappers;
   for (const Handle* const handle : get_handles(file))
     mappers.insert(handle->mappers.begin(), handle->mappers.end());
-  ThreadState worst_state = ThreadState::kUnknown;
+  ThreadState worst_state = take_ended_clients(file);
   if (mappers.empty()) co_return worst_state;
   std::vector<pid_t> killed_processes;
   co_await RunUnlocked([&] {

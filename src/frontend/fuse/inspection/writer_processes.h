@@ -2,8 +2,10 @@
 
 #include <atomic>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "frontend/fuse/inspection/caller_inspector.h"
 #include "frontend/fuse/inspection/file_holders.h"
@@ -42,7 +44,10 @@ class WriterProcesses {
 
   /// As in `KernelFiles`.
   void add_mapped_files(pid_t process, const ipc::MappedFileTable& table);
-  void remove_mapped_files(pid_t process, const ipc::MappedFileTable& table);
+
+  /// Returns the files that the client has left mapped and with unsynced stores, if it was killed.
+  Task<std::vector<std::pair<FileId, ThreadState>>> remove_mapped_files(
+      pid_t process, const ipc::MappedFileTable& table);
 
   Task<> add_handle(KernelFile file, pid_t thread);
 
@@ -78,6 +83,10 @@ class WriterProcesses {
   /// process's dirty pages back, so call this for each writeback.
   Task<ThreadState> take_killed_mapper(FileId file);
 
+  /// As above, before `remove_handle`: the kernel may have written a dead process's stores back
+  /// while it ran. Only a client's report tells its death from an earlier `munmap`.
+  Task<ThreadState> take_killed_mapper_at_release(FileHandle handle);
+
   /// Returns whether /proc shows a known user of a mapping of `file` waiting for its writeback.
   Task<bool> is_writeback_awaited(FileId file);
 
@@ -104,8 +113,20 @@ class WriterProcesses {
 
   struct ClientSession {
     const ipc::MappedFileTable* mapped_files = nullptr;
-    std::shared_ptr<const MapperProbe> mapper;  ///< An `execve` ends the session too.
+    std::shared_ptr<const MapperProbe> mapper;       ///< An `execve` ends the session too.
+    ThreadState exit_state = ThreadState::kUnknown;  ///< As a FLUSH has shown it.
+    absl::flat_hash_set<FileId> settled_files;  ///< The process's end has been judged for them.
+
+    bool has_unsettled_mapping(FileId file) const {
+      return mapped_files->contains(file) && mapped_files->is_ending == 0 &&
+             !settled_files.contains(file);
+    }
   };
+
+  ClientSession* find_session(pid_t process, const ipc::MappedFileTable* table);
+  Task<ThreadState> read_session_state(pid_t process);
+  Task<ThreadState> take_killed_client(FileId file, pid_t process);
+  ThreadState take_ended_clients(FileId file);
 
   Task<bool> try_add_reported_mapper(FileHandle handle, pid_t process);
   std::vector<Handle*> get_handles(FileId file);
@@ -122,6 +143,8 @@ class WriterProcesses {
   absl::flat_hash_map<FileHandle, Handle> handles_;
   absl::btree_set<std::pair<FileId, FileHandle>> file_handles_;
   absl::flat_hash_map<pid_t, ClientSession> sessions_;
+  /// The killed clients whose sessions have ended, and whose writebacks may still arrive.
+  absl::btree_map<std::pair<FileId, pid_t>, ThreadState> killed_clients_;
   /// The handles of a process share one, since it has a descriptor.
   absl::flat_hash_map<pid_t, std::weak_ptr<const MapperProbe>> mapper_probes_;
 };

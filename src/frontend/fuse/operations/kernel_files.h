@@ -29,7 +29,9 @@ class KernelFiles {
 
   /// `table` must stay valid until its removal.
   virtual void add_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {}
-  virtual void remove_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {}
+  virtual Task<> remove_mapped_files(pid_t /*process*/, const ipc::MappedFileTable& /*table*/) {
+    co_return;
+  }
 };
 
 }  // namespace mayfly

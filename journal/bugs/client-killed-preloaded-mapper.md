@@ -1,0 +1,16 @@
+# Before Linux 6.15, the half file of a killed preloaded mapper counted as complete
+
+State: fixed
+
+- **Found by:** an independent tester (a model), as the default case of [another bug](client-killed-mapper-on-old-kernels.md).
+- **Symptom:** after `mmap`, `close`, stores and `SIGKILL`, the file got its name without a warning.
+- **Cause:** the daemon asked /proc for the exit status, which is gone once the process is reaped.
+- **Fix:** the library already listed its writable mappings in its session. It now also follows `mremap`, and announces an exit or
+  `execve`. A listed mapping of a process that has gone without that announcement means a kill. The daemon checks at the session's end
+  and at the file's release, whichever comes first, and marks the file if it has unsynced stores.
+- **Test:** `tests/cluster/page_cache/test_old_kernels.py::test_killed_preloaded_mapper_is_detected_on_an_old_kernel`.
+- **Cost:** version 9 of the client protocol. If such a process is reaped first, its termination or its exit through an inline system
+  call counts as a crash. A FLUSH at its death still shows the signal, so that does not concern Python, which keeps a descriptor.
+- **Failed attempts:** reasoned and rejected. Probing every reporting process at each writeback would cost a system call for each worker.
+  Discarding the evidence at any release without unsynced stores loses it, since the release of the closed descriptor can precede
+  the dying process's writebacks.
