@@ -6,6 +6,7 @@ from pathlib import Path
 import h5py
 import pytest
 
+from support.expected_failures import require_success
 from support.precopies import kill_job
 from support.staging import read_report
 
@@ -243,3 +244,15 @@ def test_resumed_job_fails_for_a_result_that_was_never_synced(run_attempt, reque
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
                                           reason="it may be a temporary file, so it is only named"))
     run_attempt("do_nothing", 123)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a restart does not look at the path of a withheld copy that is gone")
+def test_report_has_a_withheld_result_that_was_moved_into_place(run_attempt, tmp_path):
+    with require_success():
+        run_attempt("sync", "kill")
+        run_attempt("do_nothing", 123)
+        (withheld_path,) = tmp_path.glob("results/.mayfly-partial/*-unpublished/table")
+        withheld_path.rename(tmp_path / "results/table")
+        run_attempt("do_nothing", 0)
+    assert "table" in read_report(tmp_path / "report")

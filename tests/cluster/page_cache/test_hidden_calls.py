@@ -303,3 +303,14 @@ def test_hidden_link_of_a_name_that_is_being_replaced_gives_no_estale(directorie
     replace_latest(directories[0])
     steps = zip([link_latest, replace_latest, replace_latest], directories)
     run_in_parallel(lambda step: [step[0](step[1]) for _ in range(1000)], list(steps))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a hidden read updates no writable mapping; a poll can come first")
+@pytest.mark.parametrize("shared_mounts", ["direct_reads"], indirect=True)
+def test_mapping_shows_the_unsynced_write_that_a_read_has_returned(paths, write_unclosed):
+    paths[0].write_bytes(b"old")
+    with map_file(paths[0]) as mapping, open_descriptor(paths[0], os.O_RDONLY) as reader:
+        mapping.read()
+        write_unclosed(paths[1], b"new", "r+b")
+        assert (os.pread(reader, 3, 0), mapping[:]) == (b"new", b"new")

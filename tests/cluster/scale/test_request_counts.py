@@ -6,6 +6,8 @@ from contextlib import ExitStack
 
 import pytest
 
+from support.expected_failures import require_success
+
 
 def count_served_requests(store):
     return sum(node["requests_served"] for node in store.get_status()["nodes"])
@@ -95,3 +97,14 @@ def test_syncs_of_a_shared_file_cost_no_request_for_each_node(start_store):
             os.pwrite(file.fileno(), b"x", offset + node_count + index)
             file.close()
         assert count_served_requests(store) - previous_count <= 12 * node_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a truncate sends a request to each shard that the size may reach")
+def test_truncate_of_a_large_file_costs_no_request_for_each_shard(start_store):
+    with require_success():
+        store = start_store()
+        with open(store.mounts[1] / "sparse", "wb") as file:
+            os.pwrite(file.fileno(), b"x", 48 << 30)
+        request_count = count_requests(store, ": > sparse")[1]
+    assert request_count <= 48  # The store has 192 shards.

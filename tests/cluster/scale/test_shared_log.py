@@ -39,7 +39,11 @@ def count_write_calls(process_id):
         return int(dict(line.split(": ") for line in counters)["syscw"])
 
 
-@pytest.mark.parametrize("access_mode, is_called", [(os.O_WRONLY, False), (os.O_RDWR, True)])
+@pytest.mark.parametrize("access_mode, is_called", [
+    (os.O_WRONLY, False), (os.O_RDWR, True),
+    pytest.param(os.O_RDWR, False, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="each kernel that can read needs the size")),
+])
 def test_closes_call_only_the_nodes_that_can_read(start_store, access_mode, is_called):
     store, close_count = start_store(), 200
     daemon_id = store.get_node(0)["pid"]
@@ -52,7 +56,8 @@ def test_closes_call_only_the_nodes_that_can_read(start_store, access_mode, is_c
         assert os.fstat(writer).st_size == 4 * close_count
 
 
-def test_hidden_lock_from_the_end_is_right_when_it_is_repeated(tmp_path, monkeypatch):
+@pytest.fixture
+def hidden_lock_output(tmp_path, monkeypatch):
     user = pwd.getpwnam("nobody")
     with tempfile.TemporaryDirectory() as directory:
         copy_programs(Path(directory), "mayfly", monkeypatch)
@@ -62,5 +67,15 @@ def test_hidden_lock_from_the_end_is_right_when_it_is_repeated(tmp_path, monkeyp
             result = store.run_job(
                 3, "--no-preload", "--", "/usr/bin/python3", "-c", HIDDEN_LOCK_PROGRAM,
                 command_prefix=get_unprivileged_prefix(user, tmp_path))
+    return result.stdout.strip()
+
+
+def test_hidden_lock_from_the_end_is_right_when_it_is_repeated(hidden_lock_output):
     # Under Yama the mount keeps the kernel's size current.
-    assert result.stdout.strip() in ("ENOLCK 12", "12")
+    assert hidden_lock_output in ("ENOLCK 12", "12")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the kernel's size is outdated, except under Yama")
+def test_hidden_lock_from_the_end_needs_no_repetition(hidden_lock_output):
+    assert hidden_lock_output == "12"

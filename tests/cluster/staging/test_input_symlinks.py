@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from support.expected_failures import require_success
 from support.precopies import write_contents
 
 both_staging_modes = pytest.mark.parametrize("staging_mode", ["blocking", "overlapped"])
@@ -146,4 +147,13 @@ def test_symlink_into_a_filtered_tree_leads_to_the_store(store, archive):
                          "--stage-in", archive / "raw", "/raw",
                          "--stage-in", archive / "detector", "/detector", "--exclude", "*.bak")
     assert words == ["changed", "excluded"]
+    assert (archive / "detector/frames").read_text() == "frames\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a symlink that leaves the staged tree leads to the archive's file")
+def test_write_through_a_symlink_does_not_change_the_archive(store, archive):
+    create_symlinks(archive / "raw", {"link": "../detector/frames"})
+    with require_success():
+        run_in_store(store, "echo new > raw/link || true", "--stage-in", archive / "raw", "/raw")
     assert (archive / "detector/frames").read_text() == "frames\n"
