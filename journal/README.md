@@ -9,10 +9,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
+- [A declared generation is skipped if it is overwritten before its copy, and has no clone](bugs/checkpoint-generation-is-skipped.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [On an overloaded NFS client, a first checkpoint was once never committed](bugs/checkpoint-nfs-never-commits.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
 - [A result that is overwritten just after a declaration is withheld](bugs/checkpoint-result-opened-after-cut-is-withheld.md)
+- [A resumed job's report can omit earlier results](bugs/checkpoint-resumed-report-omits-results.md)
 - [A resumed job succeeds without a result that was never closed or synced before a kill](bugs/checkpoint-unsynced-result-is-not-reported.md)
 
 ### Client
@@ -20,63 +23,90 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An announced create or unlink can lose its inotify event](bugs/client-announced-call-loses-event.md)
 - [A sanitized program with its own default options does not start if the job replaces `ASAN_OPTIONS`](bugs/client-asan-link-order.md)
 - [Before Linux 6.6, a shared mapping that the preload library cannot serve gives `ENODEV`](bugs/client-bypassed-mmap-gives-enodev.md)
+- [Under the preload library, a FIFO in the store sends no `SIGIO`](bugs/client-fifo-sends-no-sigio.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
+- [Under the preload library, a lock or `mmap` fails without a free descriptor number](bugs/client-lock-needs-free-descriptor.md)
 - [A descriptor of the read mount shows its mount to calls that bypass the library](bugs/client-read-mount-descriptor-is-visible.md)
 - [A lock that bypasses the library outlasts the close of a descriptor of the read mount](bugs/client-read-mount-lock-ends-late.md)
 - [A subprocess that is killed and reaped at once can make its parent's complete mapped file partial](bugs/client-reaped-subprocess-of-mapper.md)
+- [A watcher without the preload library misses the writes, opens and closes of preloaded processes](bugs/client-shared-memory-write-raises-no-event.md)
 - [A complete file is partial if its node dies within a round trip of its close](bugs/client-unmapped-file-is-partial.md)
+- [A preloaded `write` gives `EIO` if another thread's direct system call moves its file offset](bugs/client-write-fails-beside-direct-seek.md)
 
 ### Core
 
+- [A chassis that spans two default failure domains can get both copies of a shard](bugs/core-chassis-straddles-default-blocks.md)
+- [The loss of a failure domain gets a node with many open files evicted repeatedly](bugs/core-domain-loss-evicts-readers.md)
+- [A store that is over 7/8 full keeps one copy of some shards after the loss of a default failure domain](bugs/core-domain-loss-exceeds-capacity.md)
 - [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
+- [A disk that fills during re-protection stalls all writers of a half-empty store](bugs/core-full-disk-stalls-writers-during-reprotection.md)
+- [In a full store under repeated faults, resident memory exceeds `--memory`](bugs/core-full-store-exceeds-memory-limit.md)
+- [Small reads of a file that all nodes read go to one holder](bugs/core-hot-file-overloads-its-primary.md)
 - [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
+- [Above 512 nodes, a silent death stalls the other nodes for more than 5 s](bugs/core-lease-stalls-large-stores.md)
+- [Calls to a shard whose holders are both silent each wait for a whole timeout](bugs/core-lost-shard-blocks-calls.md)
+- [The main job has never passed on 1,000 nodes](bugs/core-main-job-fails-on-1000-machines.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [A shard with over 4,096 corrupt blocks keeps one copy while its other holder is silent](bugs/core-many-corrupt-blocks-delay-reprotection.md)
 - [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
 - [In a full store, a crash during the eviction of the other holder leaves the shard unavailable](bugs/core-merge-without-space.md)
 - [Under Yama, `F_OFD_SETLKW` can still fail with `EDEADLK`](bugs/core-ofd-lock-false-deadlock-under-yama.md)
 - [Unlinked files of a silently dead node keep their space](bugs/core-orphans-of-a-silent-node.md)
+- [Clients and daemons need more resources and time than the manual once promised](bugs/core-promised-limits-have-grown.md)
 - [A read of a hole can time out behind consecutive slow writes](bugs/core-read-waits-for-consecutive-writes.md)
 - [A store of two members stays read-only after a partition during which another host tried to take the cut-off rank](bugs/core-refused-replacement-keeps-store-read-only.md)
 - [After a third node rejoins a full store, new writes can exceed what two nodes hold](bugs/core-rejoin-admits-unprotectable-data.md)
-- [The delay of a repeatedly evicted node's rejoin can outlast the grace period of its locks](bugs/core-rejoin-backoff-revokes-lock.md)
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
 - [Three of 100,000 simulator seeds fail](bugs/core-three-simulator-seeds-fail.md)
+- [`O_TRUNC` of a huge file gives `EIO` in a loaded store](bugs/core-truncate-visits-every-shard.md)
+- [Stalls and errors that were seen once](bugs/core-untraced-stalls.md)
 
 ### Mount
 
+- [Appends of several nodes to a file that others read or map can stall for 1 to 5 s](bugs/mount-appends-stall-beside-readers.md)
 - [In the direct mode, an AIO or `io_uring` read ends at the size that its node last saw](bugs/mount-asynchronous-read-ends-at-old-size.md)
 - [Before Linux 6.6 and without the preload library, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
+- [Files that a silent node has read or prefetched in its last minute keep their space after an unlink](bugs/mount-closed-files-of-silent-node-keep-space.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
+- [Nodes that extend an `O_RDWR` file in turn send a quadratic number of requests](bugs/mount-extending-closes-are-quadratic.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
 - [A hidden `mkdir`, `mknod`, `symlink` or `link` gives `ESTALE` for a name to which another node has just moved a file](bugs/mount-hidden-call-on-moved-file.md)
 - [`link` from outside the daemon's PID namespace gives `ESTALE` while its source is being replaced](bugs/mount-hidden-link-gives-estale.md)
 - [Lookups from outside the daemon's PID namespace can keep a removed file's space for 10 s](bugs/mount-hidden-lookup-keeps-space.md)
 - [On a cut-off node, a hidden `msync` or `close` of a dirty mapping gives `EIO` 35 s late](bugs/mount-hidden-msync-fails-late.md)
+- [After a hidden `read`, a writable mapping can still lack another node's unsynced writes](bugs/mount-hidden-read-misses-unsynced-writes.md)
 - [A hidden `RWF_APPEND` can write into a hole, and a hidden `RWF_NOAPPEND` at the old end appends](bugs/mount-hidden-rwf-append-misplaced.md)
+- [Two calls can get an errno from the kernel that the manual once excluded](bugs/mount-kernel-gives-other-errors.md)
 - [Interleaved rows fail with `EIO` if they overwrite more than a quarter of the RAM tier](bugs/mount-large-interleaved-overwrite-fails.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
+- [A fault can cut an appending `writev` of over 256 buffers short](bugs/mount-long-writev-is-cut.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
 - [Before Linux 6.16 and without the preload library, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
 - [Mappings miss another node's sync while their daemon is paused](bugs/mount-paused-node-maps-stale-bytes.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
 - [Without the preload library, a `read` that fails after its first bytes returns their count](bugs/mount-plain-read-hides-error.md)
+- [A range lock can give `ENOLCK` or `EINVAL` on a node that only writes a file which other nodes extend](bugs/mount-range-lock-gives-enolck.md)
 - [A mapping of the read mount misses its own node's unsynced writes](bugs/mount-read-mount-mapping-misses-local-writes.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
+- [A store of the value that an outdated mapped page holds is lost before the other node's sync](bugs/mount-store-equals-outdated-byte-before-sync.md)
 - [An open with `O_TRUNC` hides a concurrent sync from mappings until its descriptor is used](bugs/mount-truncating-open-hides-concurrent-sync.md)
 - [`msync` drops stores into a range that another node has added with a `write` and not synced](bugs/mount-unsynced-extension-drops-mapped-stores.md)
+- [Under `--write-behind`, contending h5py writers once found their file truncated](bugs/mount-write-behind-truncates-hdf5.md)
+- [After a crash in a nearly full store, `msync` fails and damages its file](bugs/mount-writeback-fails-after-crash.md)
 
 ### Operation
 
+- [After `SIGTERM` to all daemons, one once kept its mount for a minute](bugs/operation-daemon-outlasts-sigterm.md)
+- [On ext4 with `discard` and no journal, the exit of a full node takes minutes](bugs/operation-discard-delays-teardown.md)
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
 - [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
@@ -93,7 +123,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Staging
 
 - [A call that hangs in the archive can change a directory's mtime or mode after the stage-out](bugs/staging-call-in-flight-changes-directory.md)
+- [The empty result of a worker that dies from `SIGPIPE` counts as closed](bugs/staging-empty-inherited-result-is-ok.md)
+- [A log or lock file is partial if a signal ends one of its holders](bugs/staging-pool-log-is-partial.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
+- [A write through an input symlink that leaves the staged tree changes the archive's file](bugs/staging-symlink-changes-archive.md)
 
 ## Fixed bugs
 
@@ -412,6 +445,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An overwrite got `ENOSPC` when re-protection ended](bugs/core-overwrite-fails-at-end-of-reprotection.md)
 - [Small files with patched headers grew when they were copied, so re-protection never ended](bugs/core-patched-files-not-reprotected.md)
 - [A pause during a writable `open` made the stage-out fail a closed file](bugs/core-pause-during-open-marks-file.md)
+- [After one of three domains had paused, the crash of another stopped the store for good](bugs/core-paused-domain-loses-its-vote.md)
 - [A corrupt block was lost for good although its other holder was only paused](bugs/core-paused-holder-loses-intact-block.md)
 - [A pending close dropped a later lock on the last node](bugs/core-pending-close-drops-local-lock.md)
 - [A promotion replicated corrupt blocks over an intact copy on a retired node](bugs/core-promotion-spreads-corruption.md)
@@ -421,6 +455,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a hang of all disks, the last two storage members were retired although their disks had recovered](bugs/core-recovered-disks-are-retired-in-turn.md)
 - [A nearly full store refused writes for which it had space a second later](bugs/core-refusal-precedes-free-space.md)
 - [Appends that a full store refused took space beyond its capacity](bugs/core-refused-appends-take-space.md)
+- [The delay of a repeatedly evicted node's rejoin can outlast the grace period of its locks](bugs/core-rejoin-backoff-revokes-lock.md)
 - [A node with thousands of open, unlinked files is evicted again at every rejoin](bugs/core-rejoin-with-many-orphans-repeats-eviction.md)
 - [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
 - [A rename to a new name could overwrite an entry that was created during its decision](bugs/core-rename-overwrites-concurrent-create.md)
@@ -429,12 +464,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restarted daemon can wait forever for the name of its predecessor](bugs/core-restart-reply-after-timeout.md)
 - [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
 - [A retired node serves nothing if the other member dies silently while a third joins](bugs/core-retired-survivor-during-join.md)
+- [A retirement withdrew the last live copies of a silently dead domain's shards](bugs/core-retirement-precedes-eviction.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
 - [In a full store an append stored more than its count, so the program's loop duplicated bytes](bugs/core-short-append-stores-beyond-count.md)
 - [In a full store an append of at most 1020 KiB could be split around another node's append, without an error](bugs/core-short-append-tears-record.md)
 - [A file that is opened during a very short sole survival is never recorded as open](bugs/core-short-survival-leaves-reader-unlisted.md)
 - [Four of 95,000 simulator seeds failed](bugs/core-simulator-seeds-undiagnosed.md)
 - [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
+- [A slow node was evicted and kept out, so its workers got `EIO`](bugs/core-slow-node-fails-its-workers.md)
 - [With small files, a pass of the scrubber took far longer than 10 minutes](bugs/core-slow-scrub-of-small-files.md)
 - [A nearly full store stayed degraded although a node had space](bugs/core-stalled-reprotection-blocks-migrations.md)
 - [With `--write-behind`, writes to an unavailable shard block those to intact files](bugs/core-stalled-write-behind-blocks-other-files.md)
@@ -525,6 +562,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A `read` below the old size did not raise the kernel's size](bugs/mount-read-leaves-size-stale.md)
 - [A descriptor with `O_RDONLY | O_TRUNC` reads end of file below another node's write](bugs/mount-read-only-truncating-open.md)
 - [A `read` that overlaps an extension or a truncate returns zeros that nobody wrote](bugs/mount-read-returns-padding.md)
+- [A readahead, a close and a write deadlocked the reader's daemon](bugs/mount-readahead-deadlocks-daemon.md)
 - [The same `rename` succeeds on several nodes if the loser has a readahead in flight](bugs/mount-readahead-erases-rename-record.md)
 - [A `read` gets the error of another process's writeback, whose `close` then succeeds](bugs/mount-reader-takes-writeback-error.md)
 - [Appends that get `ENOSPC` leave zeros between acknowledged records](bugs/mount-refused-append-leaves-zeros.md)
@@ -645,6 +683,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Bring-up refused `ulimit -v` and `-d` under which the job had worked](bugs/operation-stack-limit-refuses-working-job.md)
 - [A step that outlives the store is not checked for lost nodes, and runs no epilog](bugs/operation-step-outlives-its-epilog.md)
 - [A step that had lost a node exited with 0, so the job succeeded without that node's results](bugs/operation-step-that-lost-a-node-succeeds.md)
+- [With `vm.overcommit_memory=2`, plain writes aborted the daemons](bugs/operation-strict-overcommit-aborts-daemons.md)
 - [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)
 - [A worker on a rebooted node wrote to the local disk if `--mount` was a symlink](bugs/operation-symlinked-mount-defeats-check.md)
 - [Teardown left a dead mount if `--mount` was a link to another file system](bugs/operation-symlinked-mount-stays.md)
@@ -938,6 +977,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Programs that use a mapping as shared memory](shared-memory-files.md)
 - [Writes through shared memory](shared-memory-writes.md)
 - [The whole-cluster simulator](simulator.md)
+- [A slow node is retired, and only a failed path evicts](slow-nodes.md)
 - [Eight million small files](small-files.md)
 - [Staging sparse files](sparse-staging.md)
 - [Staging in `mayfly status`](staging-status.md)
@@ -945,6 +985,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Daemons without processor time](starved-daemons.md)
 - [What a node keeps for each of 1,000 peers](state-for-each-peer.md)
 - [The RAM and SSD tiers](storage-tiers.md)
+- [Memory under strict overcommit](strict-overcommit.md)
 - [Several SSDs on one node](striped-disks.md)
 - [Updating other nodes' pages at every sync](sync-rounds.md)
 - [Tasks that start in the store](task-directories.md)
