@@ -4,6 +4,7 @@
 #include "fs/namespace/directory_changes.h"
 #include "metadata/imports/importer.h"
 #include "metadata/imports/partition_source.h"
+#include "metadata/namespace/directory_moves.h"
 
 namespace mayfly {
 namespace {
@@ -72,6 +73,15 @@ Task<Result<std::string>> ImportControl::get_restored_source(FileId file, Durati
 
 Task<Status> ImportControl::wait_for_data(FileId file, uint64_t size, Duration timeout) {
   return wait_before_write(client_, file, 0, size, timeout);
+}
+
+Task<Result<FileId>> ImportControl::get_parent(FileId directory, Duration timeout) {
+  const GetParents request{directory};
+  CO_ASSIGN_OR_RETURN(const GetParents::Reply reply,
+                      co_await client_.shards.call(get_inode_shard(directory), request,
+                                                   make_scope(client_, timeout)));
+  if (reply.pending_parent) co_return Error{kConflict};
+  co_return reply.parent;
 }
 
 Task<Result<ImportState>> ImportControl::query_state(Duration timeout) {

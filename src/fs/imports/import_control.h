@@ -36,6 +36,9 @@ class ImportControl {
   Task<Result<std::string>> get_restored_source(FileId file, Duration timeout);
   Task<Status> wait_for_data(FileId file, uint64_t size, Duration timeout);
 
+  /// Fails with kConflict while `directory` is being moved.
+  Task<Result<FileId>> get_parent(FileId directory, Duration timeout);
+
   Task<Result<ImportState>> query_state(Duration timeout);
   Task<Result<ListImportFailures::Reply>> list_failures(ShardId shard, ListImportFailures request,
                                                         Duration timeout);

@@ -250,37 +250,42 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
 }
 
 Status CheckpointDirectory::remove_uncommitted_entries(Archive& archive) const {
-  RETURN_IF_ERROR(kept_commits_.remove_pending(archive));
-  // A kill during `update_result_list` leaves its temporary file.
-  RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
-    if (!entry.name.ends_with(".tmp")) return Status();
-    return ignore_error(archive.unlink_file(join_path(control_directory_, entry.name)), ENOENT);
-  }));
-  return remove_hidden_entries_below(archive, fenced_path_);
+  for (std::vector<std::string> pending_paths = {""}; !pending_paths.empty();) {
+    const std::string path = std::move(pending_paths.back());
+    pending_paths.pop_back();
+    ASSIGN_OR_RETURN(std::vector<std::string> subdirectories, clean_directory(archive, path));
+    std::ranges::move(subdirectories, std::back_inserter(pending_paths));
+  }
+  return {};
 }
 
-Status CheckpointDirectory::remove_hidden_entries_below(Archive& archive,
-                                                        const std::string& directory) const {
+Result<std::vector<std::string>> CheckpointDirectory::clean_directory(
+    Archive& archive, const std::string& path) const {
+  const std::string directory = join_path(fenced_path_, path);
+  std::vector<std::string> subdirectories;
+  if (path.empty()) {
+    RETURN_IF_ERROR(kept_commits_.remove_pending(archive));
+    // A kill during `update_result_list` leaves its temporary file.
+    RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
+      if (!entry.name.ends_with(".tmp")) return Status();
+      return ignore_error(archive.unlink_file(join_path(control_directory_, entry.name)), ENOENT);
+    }));
+  } else {
+    // A nested checkpoint directory has hidden entries of its own, and another user's has none.
+    const auto control = find_entry(archive, join_path(directory, kCheckpointControlName));
+    if (control.get_code() == EACCES || (control && *control)) return subdirectories;
+  }
   Status removal = remove_hidden_entries(archive, control_directory_, directory);
   if (removal.get_code() == EACCES && make_directory_writable(archive, directory)) {
     removal = remove_hidden_entries(archive, control_directory_, directory);
   }
   RETURN_IF_ERROR(removal);
-  std::vector<std::string> subdirectories;
-  const Status status = visit_entries(archive, directory, [&](const ListedEntry& entry) {
-    if (entry.type == EntryType::kDirectory && !is_hidden_name(entry.name)) {
-      subdirectories.push_back(join_path(directory, entry.name));
-    }
+  RETURN_IF_ERROR(visit_entries(archive, directory, [&](const ListedEntry& entry) {
+    if (entry.type == EntryType::kDirectory && !is_hidden_name(entry.name))
+      subdirectories.push_back(join_path(path, entry.name));
     return Status();
-  });
-  RETURN_IF_ERROR(status);
-  for (const std::string& path : subdirectories) {
-    // A nested checkpoint directory has hidden entries of its own, and another user's has none.
-    const auto control = find_entry(archive, join_path(path, kCheckpointControlName));
-    if (control.get_code() == EACCES || (control && *control)) continue;
-    RETURN_IF_ERROR(remove_hidden_entries_below(archive, path));
-  }
-  return {};
+  }));
+  return subdirectories;
 }
 
 }  // namespace mayfly::staging

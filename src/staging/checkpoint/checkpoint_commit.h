@@ -48,12 +48,15 @@ class CheckpointDirectory {
   /// Removes the hidden entries of generations that were never committed.
   Status remove_uncommitted_entries(Archive& archive) const;
 
+  /// The part of that for the directory at the relative `path`, which begins with "". Returns the
+  /// paths that need it next.
+  Result<std::vector<std::string>> clean_directory(Archive& archive, const std::string& path) const;
+
  private:
   std::string get_commit_path(const Manifest& manifest) const;
   Status apply_operation(Archive& archive, const Manifest& manifest,
                          const CommitOperation& operation) const;
   Status remove_entry(Archive& archive, const CommitOperation& operation) const;
-  Status remove_hidden_entries_below(Archive& archive, const std::string& directory) const;
 
   const std::string path_;
   const std::string control_directory_;

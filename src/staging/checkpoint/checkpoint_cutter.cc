@@ -13,6 +13,12 @@ constexpr std::string_view kLostResultMessage =
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kMaxRoundDelay = 1s;
+/// After this many failed rounds in a row, their steps no longer count as the drain's progress.
+constexpr size_t kMaxConflictCount = 4;
+
+bool has_declaration(const std::vector<CutTrigger>& triggers) {
+  return std::ranges::count(triggers, CutTrigger::Kind::kDeclaration, &CutTrigger::kind) != 0;
+}
 
 Job make_job(const StagingEnvironment& environment, const Transfer& checkpoint) {
   Job job{{environment.executor.get_random()},
@@ -53,20 +59,23 @@ Task<Status> release_files(std::shared_ptr<Cut> cut) {
 
 }  // namespace
 
-Cut::Cut(Snapshot entries, WorkerContext& context, Attempt& attempt)
-    : entries(std::move(entries)),
+Cut::Cut(SharedSnapshot entries, bool is_clean, WorkerContext& context, Attempt& attempt)
+    : shared_entries(std::move(entries)),
+      is_clean(is_clean),
       membership(context.environment.membership),
       files(context, attempt, std::bind_front(&Cut::is_protected, this)) {}
 
 CheckpointCutter::CheckpointCutter(DrainContext& context, const Transfer& checkpoint,
-                                   const Manifest& committed, std::list<ResultDrain>& results)
+                                   const Manifest& committed, SharedSnapshot entries,
+                                   std::list<ResultDrain>& results)
     : context_(context),
       checkpoint_(checkpoint),
       results_(results),
       attempt_(context.environment, make_job(context.environment, checkpoint),
                {{executor_.get_random()}}),
-      committed_(committed.entries),
-      latest_cut_(std::make_shared<Cut>(committed.entries, worker_context_, attempt_)),
+      committed_(std::move(entries)),
+      latest_cut_(
+          std::make_shared<Cut>(committed_, is_clean(*committed_), worker_context_, attempt_)),
       has_declarations_(
           committed.has_declarations ||
           worker_context_.watches.get_watch(checkpoint.store_path).has_declarations()) {
@@ -91,7 +100,9 @@ Task<Status> CheckpointCutter::run_rounds() {
           std::min(get_next_round_time(), start_time + kCancellationPollInterval));
       continue;
     }
-    const bool has_conflict = (co_await run_round(nullptr)).get_code() == kConflict;
+    Result<CheckpointScan> scan = co_await run_round(nullptr);
+    if (scan) clear_table(environment_, scan->entries);
+    const bool has_conflict = scan.get_code() == kConflict;
     // The program gets as much time as the rounds take, apart from their wait for the program.
     const Duration duration = executor_.get_time() - start_time - marker_wait_duration_;
     co_await sleep_for(
@@ -116,12 +127,12 @@ void CheckpointCutter::stop_rounds() {
 /// The predecessor's last cut can still be committed if its files have not changed.
 Task<> CheckpointCutter::adopt_replica() {
   const Credit lock = co_await round_mutex_.acquire(1);
-  const CutReplica& replica =
+  const CutReplica replica =
       worker_context_.watches.get_watch(checkpoint_.store_path).get_replica();
   if (replica.serial <= latest_cut_->serial || replica.is_revoked ||
       is_bug_planted("cut_dies_with_leader"))
     co_return;
-  const auto cut = std::make_shared<Cut>(replica.entries, worker_context_, attempt_);
+  const auto cut = co_await make_cut(replica.entries);
   cut->serial = replica.serial;
   cut->directory_mode = replica.directory_mode;
   cut->is_declared = true;
@@ -130,7 +141,16 @@ Task<> CheckpointCutter::adopt_replica() {
     cut->results->passes[get_results_name(*results)].first_pass = *pass;
     results->retain_precopies(checkpoint_, *pass);
   }
+  is_confirming_ = true;
   co_await add_cut(cut);
+  is_confirming_ = false;
+}
+
+Task<std::shared_ptr<Cut>> CheckpointCutter::make_cut(SharedSnapshot entries) {
+  const bool has_only_closed_files =
+      co_await process_table(environment_, entries->size(), [&] { return is_clean(*entries); });
+  co_return std::make_shared<Cut>(std::move(entries), has_only_closed_files, worker_context_,
+                                  attempt_);
 }
 
 TimePoint CheckpointCutter::get_next_round_time() const {
@@ -153,13 +173,17 @@ Task<Result<CheckpointScan>> CheckpointCutter::run_round(CutCondition accepts_st
                     worker_context_.watches.get_watch(checkpoint_.store_path).get_last_serial()});
   requested_time_ = TimePoint::max();
   watched_join_count_ = get_join_count(view);
-  DirectoryLock lock(context_.environment, checkpoint_, serial_);
+  DirectoryLock lock(context_.environment, checkpoint_, serial_, [this] {
+    if (context_.has_command_ended() && conflict_count_ < kMaxConflictCount)
+      ++context_.progress_count;
+  });
   Result<CheckpointScan> scan = co_await cut_locked_directory(lock, accepts_state);
   finished_serial_ = serial_;
   marker_wait_duration_ = lock.get_marker_wait_duration();
   const bool has_conflict = scan.get_code() == kConflict;
   if (!scan && !has_conflict) warn("scan", "cannot commit: " + scan.get_error().to_string());
   if (has_conflict) watched_join_count_ = 0;
+  conflict_count_ = has_conflict ? conflict_count_ + 1 : 0;
   co_await lock.release_lock(scan           ? Outcome::kComplete
                              : has_conflict ? Outcome::kRepeat
                                             : Outcome::kSkipped);
@@ -176,45 +200,75 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(
   }
   CO_ASSIGN_OR_RETURN(const std::vector<CutTrigger> triggers,
                       co_await lock.acquire_lock(std::move(result_paths), has_declarations_));
-  const bool has_declaration =
-      std::ranges::count(triggers, CutTrigger::Kind::kDeclaration, &CutTrigger::kind) != 0;
   // All nodes learn of the first declaration before it returns.
-  if (has_declaration && !std::exchange(has_declarations_, true)) co_return Error{kConflict};
-  CO_ASSIGN_OR_RETURN(CheckpointScan scan, co_await lock.scan_directory(std::bind_front(
-                                               &CheckpointCutter::list_inodes, this)));
-  CO_RETURN_IF_ERROR(charge_.set_bytes(scan.estimate_memory_bytes()));
+  if (has_declaration(triggers) && !std::exchange(has_declarations_, true))
+    co_return Error{kConflict};
+  CO_ASSIGN_OR_RETURN(CheckpointScan scan,
+                      co_await lock.scan_directory(
+                          std::bind_front(&CheckpointCutter::list_inodes, this, std::ref(lock))));
   is_confirming_ = true;
-  const Result<std::vector<FileId>> unclosed_files = co_await lock.confirm_lock(triggers);
+  const Result<std::shared_ptr<Cut>> cut =
+      co_await confirm_cut(lock, scan, triggers, accepts_state);
   is_confirming_ = false;
-  CO_RETURN_IF_ERROR(unclosed_files);
-  complete_entries(scan, {unclosed_files->begin(), unclosed_files->end()});
-  const Result<bool> has_marker = markers_.match_triggers(scan, triggers, latest_cut_->entries);
-  const bool is_declared = has_declaration || (has_marker && *has_marker);
-  if (!is_declared && !has_marker) warn("marker", has_marker.get_error().to_string());
-  if (!is_declared && !(accepts_state && accepts_state(scan))) co_return scan;
-  const auto cut = std::make_shared<Cut>(scan.entries, worker_context_, attempt_);
-  cut->has_protection = true;
-  cut->is_declared = is_declared;
-  cut->serial = cut->results->serial = serial_;
-  cut->directory_mode = scan.directory_mode;
-  co_await add_cut(cut);
+  if (!cut) {
+    clear_table(environment_, scan.entries);
+    co_return cut.get_error();
+  }
+  if (*cut == nullptr) co_return scan;
   release_superseded_cuts();
   // A successor repeats an undeclared cut.
-  if (is_declared && cut->entries != committed_) {
-    CutReplica replica{cut->serial, cut->directory_mode, cut->entries,
-                       list_first_passes(results_, cut->results->passes)};
-    co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica),
+  if (!(*cut)->is_declared) co_return scan;
+  CutReplica replica{(*cut)->serial, (*cut)->directory_mode, (*cut)->shared_entries};
+  const SharedSnapshot committed = committed_;
+  if (co_await process_table(environment_, committed->size(),
+                             [&] { return *replica.entries != *committed; })) {
+    replica.first_passes = list_first_passes(results_, (*cut)->results->passes);
+    co_await replicate_cut(environment_, checkpoint_.store_path, std::move(replica),
                            [&] { lock.record_progress(); });
   }
   co_return scan;
 }
 
+/// Returns the cut that it has added for `scan`, or null if that state is not to be committed.
+Task<Result<std::shared_ptr<Cut>>> CheckpointCutter::confirm_cut(
+    DirectoryLock& lock, CheckpointScan& scan, const std::vector<CutTrigger>& triggers,
+    const CutCondition& accepts_state) {
+  CO_RETURN_IF_ERROR(charge_.set_bytes(scan.estimate_memory_bytes()));
+  // A node that joins after the confirmation knows nothing of this round.
+  const uint64_t join_count = get_join_count(environment_.membership.get_view());
+  CO_ASSIGN_OR_RETURN(const std::vector<FileId> unclosed_files,
+                      co_await lock.confirm_lock(triggers));
+  co_await complete_entries(scan, {unclosed_files.begin(), unclosed_files.end()});
+  lock.record_progress();
+  const SharedSnapshot latest = latest_cut_->shared_entries;
+  const Result<bool> has_marker =
+      co_await process_table(environment_, scan.entries.size() + latest->size(),
+                             [&] { return markers_.match_triggers(scan, triggers, *latest); });
+  const bool is_declared = has_declaration(triggers) || (has_marker && *has_marker);
+  if (!is_declared && !has_marker) warn("marker", has_marker.get_error().to_string());
+  if (!is_declared) {
+    if (!accepts_state) co_return std::shared_ptr<Cut>();
+    if (!co_await accepts_state(scan)) co_return std::shared_ptr<Cut>();
+  }
+  lock.record_progress();
+  const auto cut = co_await make_cut(co_await duplicate_snapshot(environment_, scan.entries));
+  cut->join_count = join_count;
+  cut->has_protection = true;
+  cut->is_declared = is_declared;
+  cut->serial = cut->results->serial = serial_;
+  cut->directory_mode = scan.directory_mode;
+  lock.record_progress();
+  co_await add_cut(cut);
+  co_return cut;
+}
+
 /// Adds what only the round knows to `SnapshotEntry::is_unclosed` and `unsynced_serial`.
-void CheckpointCutter::complete_entries(CheckpointScan& scan,
-                                        std::set<FileId> unclosed_files) const {
+Task<> CheckpointCutter::complete_entries(CheckpointScan& scan,
+                                          std::set<FileId> unclosed_files) const {
   if (unclosed_files.contains(FileId())) unclosed_files = scan.writable_files;
   if (is_bug_planted("cut_ignores_unwritten_files")) unclosed_files.clear();
-  for (auto& [path, entry] : scan.entries) {
+  for (StepCounter steps; auto& [path, entry] : scan.entries) {
+    if (steps.count_entry()) co_await yield_executor();
     const FileId file = entry.contents.file;
     entry.is_unclosed |= unclosed_files.contains(file) && !checkpoint_.allows_unclosed(path);
     if (entry.unsynced_serial == 0) continue;
@@ -226,12 +280,23 @@ void CheckpointCutter::complete_entries(CheckpointScan& scan,
   }
 }
 
-std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& scan) const {
-  std::map<FileId, WatchedInode> inodes;
+/// Equal scans give the same order.
+Task<std::vector<WatchedInode>> CheckpointCutter::list_inodes(DirectoryLock& lock,
+                                                              const CheckpointScan& scan) const {
+  std::vector<WatchedInode> inodes;
+  absl::flat_hash_map<FileId, size_t> indexes;
+  inodes.reserve(scan.path_directories.size() + scan.entries.size() + latest_cut_->entries.size());
+  indexes.reserve(inodes.capacity());
+  const auto get_inode = [&](FileId file) -> WatchedInode& {
+    const auto [position, is_new] = indexes.try_emplace(file, inodes.size());
+    return is_new ? inodes.emplace_back(WatchedInode{file}) : inodes[position->second];
+  };
   uint32_t depth = 0;
-  for (const FileId directory : scan.path_directories) inodes[directory].depth = depth++;
+  for (const FileId directory : scan.path_directories) get_inode(directory).depth = depth++;
+  StepCounter steps;
   for (const auto& [path, entry] : scan.entries) {
-    WatchedInode& inode = inodes[entry.contents.file];
+    if (steps.count_entry()) co_await yield_executor();
+    WatchedInode& inode = get_inode(entry.contents.file);
     if (entry.type == EntryType::kDirectory) {
       inode.depth = depth - 1;
       continue;
@@ -244,37 +309,39 @@ std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& sc
   std::vector<std::shared_ptr<Cut>> cuts = cuts_;
   cuts.push_back(latest_cut_);
   for (const auto& cut : cuts) {
+    lock.record_progress();
     for (const auto& [path, entry] : cut->entries) {
+      if (steps.count_entry()) co_await yield_executor();
       if (entry.type != EntryType::kRegular || !cut->is_protected(entry.contents.file)) continue;
-      uint64_t& size = inodes[entry.contents.file].protected_size;
+      uint64_t& size = get_inode(entry.contents.file).protected_size;
       size = std::max(size, entry.contents.size);
     }
   }
-  std::vector<WatchedInode> list;
-  list.reserve(inodes.size());
-  for (const auto& [id, inode] : inodes) list.emplace_back(inode).id = id;
-  return list;
+  co_return inodes;
 }
 
 Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
-  Snapshot files = cut->entries;
-  std::erase_if(files, [this](const auto& item) {
-    const auto committed = committed_.find(item.first);
-    return committed != committed_.end() && committed->second == item.second;
+  const SharedSnapshot committed = committed_;
+  Snapshot files;
+  uint64_t byte_count = 0;
+  co_await process_table(environment_, cut->entries.size(), [&] {
+    for (const auto& [path, entry] : cut->entries) {
+      const auto found = committed->find(path);
+      if (found != committed->end() && found->second == entry) continue;
+      files.emplace_hint(files.end(), path, entry);
+      byte_count += entry.contents.size;
+    }
   });
-  is_confirming_ = true;
   // A store that is short of space keeps only one deleted generation.
   bool has_space = true;
   if (std::ranges::any_of(cuts_, &Cut::is_in_use)) {
-    uint64_t byte_count = 0;
-    for (const auto& [path, entry] : files) byte_count += entry.contents.size;
     const Result<FileSystemUsage> usage = co_await context_.environment.file_system.get_usage();
     has_space = usage && usage->available_bytes >= 2 * byte_count;
   }
   // The commit holds the remaining files, and reports why it cannot.
   cut->is_intact =
       has_space && co_await cut->files.hold_files(files, /*is_locked=*/cut->has_protection);
-  is_confirming_ = false;
+  clear_table(environment_, files);
   cuts_.push_back(latest_cut_ = std::move(cut));
 }
 
@@ -284,9 +351,9 @@ std::shared_ptr<Cut> CheckpointCutter::find_next_cut() {
 }
 
 bool CheckpointCutter::extends_commit(const std::string& path, const SnapshotEntry& entry) const {
-  const auto committed = committed_.find(path);
+  const auto committed = committed_->find(path);
   const auto latest = latest_cut_->entries.find(path);
-  return !entry.is_unclosed && committed != committed_.end() &&
+  return !entry.is_unclosed && committed != committed_->end() &&
          latest != latest_cut_->entries.end() && committed->second == latest->second &&
          committed->second.contents.file == entry.contents.file &&
          latest_cut_->is_protected(entry.contents.file);

@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/task_group.h"
 #include "staging/checkpoint/directory_lock.h"
 #include "staging/checkpoint/held_files.h"
@@ -23,7 +25,7 @@ struct MarkedResults {
 
 /// A cut with the files that the last commit lacks.
 struct Cut {
-  Cut(Snapshot entries, WorkerContext& context, Attempt& attempt);
+  Cut(SharedSnapshot entries, bool is_clean, WorkerContext& context, Attempt& attempt);
 
   /// Returns whether `file` is known to begin with the bytes that it has in the cut. A node that
   /// has joined since the cut would not ask before an overwrite.
@@ -32,15 +34,16 @@ struct Cut {
            !overwritten_files.contains(file);
   }
 
-  const Snapshot entries;
-  const bool is_clean = staging::is_clean(entries);
+  const SharedSnapshot shared_entries;
+  const Snapshot& entries = *shared_entries;
+  const bool is_clean;
   const Membership& membership;
-  const uint64_t join_count = get_join_count(membership.get_view());
+  uint64_t join_count = get_join_count(membership.get_view());
   HeldFiles files;
   uint64_t serial = 0;  ///< Of its round.
   std::optional<uint32_t> directory_mode;
-  std::set<FileId> overwritten_files;
-  std::set<FileId> cloning_files;
+  absl::flat_hash_set<FileId> overwritten_files;
+  absl::flat_hash_set<FileId> cloning_files;
   std::shared_ptr<MarkedResults> results = std::make_shared<MarkedResults>();
   bool is_declared = false;     ///< By a marker or `mayfly checkpoint`.
   bool has_protection = false;  ///< Every node asks before it overwrites a file.
@@ -53,11 +56,11 @@ struct Cut {
 class CheckpointCutter final : public CutListener {
  public:
   /// Decides whether a state that the program has not declared becomes a cut.
-  using CutCondition = std::function<bool(const CheckpointScan&)>;
+  using CutCondition = std::function<Task<bool>(const CheckpointScan&)>;
 
-  /// The references must outlive the cutter.
+  /// The references must outlive the cutter. `entries` are those of `committed`.
   CheckpointCutter(DrainContext& context, const Transfer& checkpoint, const Manifest& committed,
-                   std::list<ResultDrain>& results);
+                   SharedSnapshot entries, std::list<ResultDrain>& results);
 
   /// Serves the nodes until `stop_rounds`, or until the context is no longer active.
   Task<Status> run_rounds();
@@ -66,12 +69,12 @@ class CheckpointCutter final : public CutListener {
   /// Returns whether all nodes watch the directory.
   bool has_started() const { return has_started_; }
 
-  const Snapshot& get_committed() const { return committed_; }
-  void set_committed(Snapshot entries) { committed_ = std::move(entries); }
+  SharedSnapshot get_committed() const { return committed_; }
+  void set_committed(SharedSnapshot entries) { committed_ = std::move(entries); }
 
   /// Returns the entries of the latest uncommitted cut, or else of the last commit.
-  const Snapshot& get_latest_entries() const {
-    return cuts_.empty() ? committed_ : cuts_.back()->entries;
+  SharedSnapshot get_latest_entries() const {
+    return cuts_.empty() ? committed_ : cuts_.back()->shared_entries;
   }
 
   uint64_t get_latest_serial() const { return latest_cut_->serial; }
@@ -115,8 +118,13 @@ class CheckpointCutter final : public CutListener {
   TimePoint get_next_round_time() const;
   Task<Result<CheckpointScan>> cut_locked_directory(DirectoryLock& lock,
                                                     const CutCondition& accepts_state);
-  std::vector<WatchedInode> list_inodes(const CheckpointScan& scan) const;
-  void complete_entries(CheckpointScan& scan, std::set<FileId> unclosed_files) const;
+  Task<Result<std::shared_ptr<Cut>>> confirm_cut(DirectoryLock& lock, CheckpointScan& scan,
+                                                 const std::vector<CutTrigger>& triggers,
+                                                 const CutCondition& accepts_state);
+  Task<std::shared_ptr<Cut>> make_cut(SharedSnapshot entries);
+  Task<std::vector<WatchedInode>> list_inodes(DirectoryLock& lock,
+                                              const CheckpointScan& scan) const;
+  Task<> complete_entries(CheckpointScan& scan, std::set<FileId> unclosed_files) const;
   void warn(std::string_view topic, std::string_view text);
   Task<Status> save_before_removal(std::shared_ptr<MarkedResults> marked);
   void abandon_results(MarkedResults& marked, std::string_view cause);
@@ -129,12 +137,13 @@ class CheckpointCutter final : public CutListener {
   DrainContext& context_;
   const Transfer& checkpoint_;
   std::list<ResultDrain>& results_;
+  const StagingEnvironment& environment_ = context_.environment;
   WorkerContext& worker_context_ = context_.worker.get_context();
   Executor& executor_ = context_.environment.executor;
   Attempt attempt_;
   MemoryCharge charge_{context_.environment};
   MarkerMatcher markers_{checkpoint_};
-  Snapshot committed_;
+  SharedSnapshot committed_;
   std::vector<std::shared_ptr<Cut>> cuts_;  ///< The uncommitted ones, oldest first.
   std::shared_ptr<Cut> latest_cut_;         ///< Also if it has been committed.
   TaskGroup tasks_{executor_};
@@ -145,6 +154,7 @@ class CheckpointCutter final : public CutListener {
   uint64_t watched_join_count_ = 0;              ///< That of the last round that reached all nodes.
   TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
   Duration marker_wait_duration_{};              ///< Of the latest round.
+  size_t conflict_count_ = 0;                    ///< Of the latest rounds in a row.
   size_t revocation_count_ = 0;  ///< Removals wait for the running `revoke_cut` calls.
   bool has_declarations_ = false;
   bool is_confirming_ = false;  ///< A cut has been scanned, and is not among `cuts_` yet.

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "staging/precopy/earlier_results.h"
@@ -19,7 +21,6 @@ constexpr Duration kCommitMessageInterval = 60s;
 constexpr size_t kMaxFailureCount = 3;
 /// After COMMAND's end, its last processes get this long to close their files.
 constexpr Duration kFinalCloseTimeout = 2s;
-constexpr size_t kMaxUncommittedPathCount = 64;
 constexpr size_t kMaxWarningPathCount = 64;
 
 /// Returns the files of `entries` that `committed` lacks, or has in another version.
@@ -44,11 +45,19 @@ Task<Status> CheckpointDrain::run_generations() {
     CO_RETURN_IF_ERROR(co_await commit_repeatedly(attempt));
     co_return Totals();
   };
+  uint64_t step_count = 0;
+  const auto record_progress = [&](const Progress&) {
+    const uint64_t last_step_count = std::exchange(step_count, writer_step_count_);
+    // While COMMAND runs, a commit that keeps failing is repeated without end.
+    if (step_count != last_step_count && (error_.empty() || context_.has_command_ended())) {
+      ++context_.progress_count;
+    }
+    return true;
+  };
   Duration delay = kMinRetryDelay;
   for (size_t failure_count = 0; context_.is_active() && !has_failed_;) {
-    const Result<Totals> result =
-        co_await context_.run_job({.transfer = checkpoint_, .mode = JobMode::kCheckpoint}, body,
-                                  [](const Progress&) { return true; });
+    const Result<Totals> result = co_await context_.run_job(
+        {.transfer = checkpoint_, .mode = JobMode::kCheckpoint}, body, record_progress);
     if (result) break;
     // A node without a lease waits for its eviction or its renewal.
     if (result.get_code() != ECANCELED && result.get_code() != EAGAIN) {
@@ -96,22 +105,38 @@ Task<Status> CheckpointDrain::watch_directory() {
   co_return {};
 }
 
+/// Until `update` has returned, `schedule_` keeps all of its state but the entries.
+Task<> CheckpointDrain::update_schedule(
+    size_t entry_count, std::function<void(InstantSchedule&, const Snapshot& latest)> update) {
+  const SharedSnapshot latest = cutter_->get_latest_entries();
+  InstantSchedule schedule = std::move(schedule_);
+  co_await process_table(environment_, entry_count + latest->size() + schedule.get_entry_count(),
+                         [&] { update(schedule, *latest); });
+  schedule_ = std::move(schedule);
+}
+
 Task<Status> CheckpointDrain::cut_if_due() {
   const Executor& executor = context_.environment.executor;
   Result<CheckpointScan> scan = co_await scan_checkpoint(context_.environment, checkpoint_);
   if (scan) {
     CO_RETURN_IF_ERROR(charge_.set_bytes(scan->estimate_memory_bytes()));
-    schedule_.add_scan(std::move(scan->entries), cutter_->get_latest_entries(),
-                       executor.get_time());
+    const auto add_scan = [&](InstantSchedule& schedule, const Snapshot& latest) {
+      schedule.add_scan(std::move(scan->entries), latest, executor.get_time());
+    };
+    co_await update_schedule(scan->entries.size(), add_scan);
   } else {
     schedule_.add_failed_scan(executor.get_time());
   }
   if (schedule_.is_round_due(executor.get_time())) {
-    scan = co_await cutter_->run_round([&](const CheckpointScan& locked) {
-      return schedule_.accept_state(locked.entries, cutter_->get_latest_entries(),
-                                    executor.get_time()) &&
-             !cutter_->is_declared_only();
+    scan = co_await cutter_->run_round([&](const CheckpointScan& locked) -> Task<bool> {
+      bool is_accepted = false;
+      const auto accept_state = [&](InstantSchedule& schedule, const Snapshot& latest) {
+        is_accepted = schedule.accept_state(locked.entries, latest, executor.get_time());
+      };
+      co_await update_schedule(locked.entries.size(), accept_state);
+      co_return is_accepted && !cutter_->is_declared_only();
     });
+    if (scan) clear_table(environment_, scan->entries);
     if (!scan && scan.get_code() != kConflict) schedule_.add_failed_round(executor.get_time());
   }
   co_return scan ? Status() : scan.get_error();
@@ -120,17 +145,21 @@ Task<Status> CheckpointDrain::cut_if_due() {
 Task<> CheckpointDrain::warn_about_undeclared_changes() {
   const uint64_t serial = cutter_->get_latest_serial();
   if (std::exchange(checked_serial_, serial) != serial) co_return;
-  const Result<CheckpointScan> scan = co_await scan_checkpoint(context_.environment, checkpoint_);
-  if (!scan || cutter_->get_latest_serial() != serial) co_return;
-  const Snapshot& latest = cutter_->get_latest_entries();
-  for (const std::string& path : list_changed_files(scan->entries, latest)) {
-    const auto found = latest.find(path);
-    if (found != latest.end() && found->second.has_same_attributes(scan->entries.at(path)))
-      continue;
+  Result<CheckpointScan> scan = co_await scan_checkpoint(context_.environment, checkpoint_);
+  if (!scan) co_return;
+  const SharedSnapshot latest = cutter_->get_latest_entries();
+  const auto changed = co_await process_table(environment_, scan->entries.size(), [&] {
+    return std::ranges::find_if(scan->entries, [&](const auto& item) {
+      const auto found = latest->find(item.first);
+      return item.second.type != EntryType::kDirectory &&
+             (found == latest->end() || !found->second.has_same_attributes(item.second));
+    });
+  });
+  if (changed != scan->entries.end() && cutter_->get_latest_serial() == serial) {
     warn("obstacle", fmt::format("not committed for over {} s: {}", kUndeclaredCheckInterval / 1s,
-                                 describe_undeclared_change(path)));
-    break;
+                                 describe_undeclared_change(changed->first)));
   }
+  clear_table(environment_, scan->entries);
 }
 
 std::string CheckpointDrain::describe_undeclared_change(const std::string& path) const {
@@ -140,10 +169,10 @@ std::string CheckpointDrain::describe_undeclared_change(const std::string& path)
 }
 
 Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
-  CheckpointWriter writer(context_.worker.get_context(), attempt);
+  CheckpointWriter writer(context_.worker.get_context(), attempt, writer_step_count_);
   const bool is_restored = context_.get_phase() == DrainPhase::kRestored;
   const LockOwner owner{context_.plan.drain_id, context_.plan.scheduler_job_id};
-  CO_ASSIGN_OR_RETURN(const std::optional<Manifest> previous,
+  CO_ASSIGN_OR_RETURN(std::optional<Manifest> previous,
                       co_await writer.take_over(owner, is_restored));
   if (std::exchange(is_archive_full_, false)) {
     CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
@@ -152,16 +181,19 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   if (!previous || previous->owner != context_.plan.drain_id) {
     CO_RETURN_IF_ERROR(co_await begin_manifest(attempt, writer, previous));
   }
+  if (previous) clear_manifest(environment_, *previous);
   const Manifest& committed = writer.get_committed();
   if (!cutter_) {
+    SharedSnapshot entries = co_await duplicate_snapshot(environment_, committed.entries);
     background_tasks_.spawn(
-        cutter_.emplace(context_, checkpoint_, committed, results_).run_rounds());
+        cutter_.emplace(context_, checkpoint_, committed, std::move(entries), results_)
+            .run_rounds());
     checked_serial_ = committed.cut_serial;
     background_tasks_.spawn(watch_directory());
     error_.clear();
     context_.changed.notify_all();
   }
-  record_commit(committed);
+  co_await record_commit(committed);
   CO_RETURN_IF_ERROR(co_await commit_running_cuts(attempt, writer));
   CO_RETURN_IF_ERROR(co_await commit_final_state(attempt, writer));
   while (context_.is_active() && !std::ranges::all_of(results_, &ResultDrain::has_run_last_pass))
@@ -198,21 +230,28 @@ Task<Result<CheckpointScan>> CheckpointDrain::cut_final_state(const Attempt& att
   const bool has_succeeded = context_.get_phase() == DrainPhase::kCommandSucceeded;
   for (const TimePoint deadline = executor.get_time() + kFinalCloseTimeout;;) {
     bool is_final = true;
-    Result<CheckpointScan> scan = co_await cutter_->run_round([&](const CheckpointScan& locked) {
-      if (!has_succeeded && cutter_->is_declared_only()) return false;
-      is_final = is_clean(locked.entries) || executor.get_time() >= deadline;
-      if (has_succeeded) return is_final;
-      return (is_clean(locked.entries) || is_bug_planted("failure_commits_unclosed_files")) &&
-             has_files(locked.entries);
-    });
+    Result<CheckpointScan> scan =
+        co_await cutter_->run_round([&](const CheckpointScan& locked) -> Task<bool> {
+          if (!has_succeeded && cutter_->is_declared_only()) co_return false;
+          const bool is_clean_state = co_await process_table(
+              environment_, locked.entries.size(), [&] { return is_clean(locked.entries); });
+          is_final = is_clean_state || executor.get_time() >= deadline;
+          if (has_succeeded) co_return is_final;
+          co_return (is_clean_state || is_bug_planted("failure_commits_unclosed_files")) &&
+              has_files(locked.entries);
+        });
     if (is_final && scan.get_code() != kConflict) co_return scan;
+    if (scan) clear_table(environment_, scan->entries);
     CO_RETURN_IF_ERROR(attempt.check_active());
     co_await sleep_for(kPollInterval);
   }
 }
 
 Task<Status> CheckpointDrain::commit_final_state(const Attempt& attempt, CheckpointWriter& writer) {
-  const Result<CheckpointScan> scan = co_await cut_final_state(attempt);
+  Result<CheckpointScan> scan = co_await cut_final_state(attempt);
+  const absl::Cleanup clear_scan = [&] {
+    if (scan) clear_table(environment_, scan->entries);
+  };
   CO_RETURN_IF_ERROR(attempt.check_active());
   while (const std::shared_ptr<Cut> cut = cutter_->find_next_cut()) {
     const Status status = co_await commit_cut(attempt, writer, cut);
@@ -220,7 +259,7 @@ Task<Status> CheckpointDrain::commit_final_state(const Attempt& attempt, Checkpo
       CO_RETURN_IF_ERROR(status);
   }
   if (scan) {
-    record_final_state(*scan);
+    co_await record_final_state(*scan);
   } else {
     warn("end", fmt::format("the last state is not committed: {}", scan.get_error().to_string()));
   }
@@ -248,54 +287,62 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
     if (!transfer.is_checkpoint) next.precopy_directories.push_back(transfer.precopy_directory);
   }
   if (context_.get_phase() == DrainPhase::kRestored) {
-    CO_ASSIGN_OR_RETURN(const CheckpointScan scan,
+    CO_ASSIGN_OR_RETURN(CheckpointScan scan,
                         co_await scan_checkpoint(context_.environment, checkpoint_));
+    const absl::Cleanup clear_scan = [&] { clear_table(environment_, scan.entries); };
     CO_ASSIGN_OR_RETURN(next.entries, co_await select_archived_entries(attempt, scan.entries));
     if (scan.directory_mode) next.directory_mode = scan.directory_mode;
-    for (const auto& [path, entry] : next.entries) {
-      if (entry.type == EntryType::kDirectory) continue;
-      next.copies[path] = {entry.contents.size, entry.attributes.mtime_ns};
-    }
+    co_await process_table(environment_, next.entries.size(), [&] {
+      for (const auto& [path, entry] : next.entries) {
+        if (entry.type == EntryType::kDirectory) continue;
+        next.copies[path] = {entry.contents.size, entry.attributes.mtime_ns};
+      }
+    });
     next.is_emptied = previous && previous->is_emptied && next.copies.empty();
-    if (previous) CO_RETURN_IF_ERROR(compare_with_restored(*previous, scan, next));
+    if (previous) CO_RETURN_IF_ERROR(co_await compare_with_restored(*previous, scan, next));
   }
   co_return co_await writer.commit_unchanged(std::move(next));
 }
 
 /// A stage-in of an enclosing directory may have put files there that the archive does not have.
 Task<Result<Snapshot>> CheckpointDrain::select_archived_entries(const Attempt& attempt,
-                                                                Snapshot entries) {
-  const std::vector<std::pair<std::string, SnapshotEntry>> list(entries.begin(), entries.end());
-  std::vector<std::optional<ArchiveAttributes>> copies(list.size());
+                                                                const Snapshot& entries) {
+  std::vector<const Snapshot::value_type*> list;
+  co_await process_table(environment_, entries.size(), [&] {
+    for (const auto& item : entries) list.push_back(&item);
+  });
   const auto find_copy = [&](Archive& archive, size_t index) -> Status {
-    ASSIGN_OR_RETURN(copies[index],
-                     find_entry(archive, attempt.get_archive_path(list[index].first)));
+    const auto& [path, entry] = *list[index];
+    ASSIGN_OR_RETURN(const auto copy, find_entry(archive, attempt.get_archive_path(path)));
+    const FileIdentity expected{entry.contents.size, entry.attributes.mtime_ns};
+    if (!copy || copy->type != entry.type ||
+        (entry.type != EntryType::kDirectory && get_identity(*copy) != expected)) {
+      list[index] = nullptr;
+    }
     return {};
   };
   CO_RETURN_IF_ERROR(
       co_await context_.worker.get_context().run_archive_step(attempt, {list.size(), find_copy}));
-  for (size_t index = 0; index < list.size(); ++index) {
-    const auto& [path, entry] = list[index];
-    const std::optional<ArchiveAttributes>& copy = copies[index];
-    const FileIdentity expected{entry.contents.size, entry.attributes.mtime_ns};
-    if (!copy || copy->type != entry.type ||
-        (entry.type != EntryType::kDirectory && get_identity(*copy) != expected)) {
-      entries.erase(path);
+  co_return co_await process_table(environment_, list.size(), [&] {
+    Snapshot archived;
+    for (const auto* item : list) {
+      if (item != nullptr) archived.insert(archived.end(), *item);
     }
-  }
-  co_return entries;
+    return archived;
+  });
 }
 
-Status CheckpointDrain::compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
-                                              Manifest& next) {
+Task<Status> CheckpointDrain::compare_with_restored(const Manifest& previous,
+                                                    const CheckpointScan& scan, Manifest& next) {
   if (!previous.operations.empty()) {
-    return make_error(EIO,
-                      "the last commit of {:?} was completed only after the restore had begun; "
-                      "`mayfly run` needs the archive on its own host",
-                      checkpoint_.archive_directory);
+    co_return make_error(EIO,
+                         "the last commit of {:?} was completed only after the restore had begun; "
+                         "`mayfly run` needs the archive on its own host",
+                         checkpoint_.archive_directory);
   }
   std::vector<std::string> changed_paths;
-  for (const auto& [path, copy] : previous.copies) {
+  for (StepCounter steps; const auto& [path, copy] : previous.copies) {
+    if (steps.count_entry()) co_await yield_executor();
     const auto restored = next.copies.find(path);
     if (restored != next.copies.end() && restored->second.size == copy.size &&
         restored->second.mtime_ns == copy.mtime_ns) {
@@ -305,20 +352,21 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
     }
   }
   next.has_declarations = previous.has_declarations && !next.copies.empty();
-  if (changed_paths.empty()) return {};
+  if (changed_paths.empty()) co_return {};
   warn("restore",
        fmt::format("{} of the last commit to {:?} {}, such as {:?}",
                    format_count(changed_paths.size(), "file"), checkpoint_.archive_directory,
                    scan.directory_mode ? "changed or vanished since" : "vanished since",
                    changed_paths.front()));
-  return {};
+  clear_table(environment_, changed_paths);
+  co_return {};
 }
 
 Task<Status> CheckpointDrain::commit_cut(const Attempt& attempt, CheckpointWriter& writer,
                                          std::shared_ptr<Cut> cut) {
   cut->is_in_use = true;
   Status status;
-  if (needs_commit(*cut, writer.get_committed()))
+  if (co_await needs_commit(*cut, writer.get_committed()))
     status = co_await commit_snapshot(attempt, writer, *cut);
   cut->is_in_use = false;
   if (status) error_.clear();
@@ -330,14 +378,18 @@ bool CheckpointDrain::has_declarations() const {
   return cutter_->has_declarations() && context_.get_phase() != DrainPhase::kCommandSucceeded;
 }
 
-bool CheckpointDrain::needs_commit(const Cut& cut, const Manifest& committed) const {
+Task<bool> CheckpointDrain::needs_commit(const Cut& cut, const Manifest& committed) const {
   const bool has_all_results = std::ranges::all_of(
       committed.results, [](const auto& item) { return item.second.warning.empty(); });
+  const bool has_changes =
+      co_await process_table(environment_, cut.entries.size() + committed.entries.size(), [&] {
+        return cut.entries != committed.entries ||
+               list_unclosed_paths(cut.entries) != list_unclosed_paths(committed.entries);
+      });
   // COMMAND may have closed the results that the last commit lacks.
-  return cut.entries != committed.entries || (cut.is_declared && !results_.empty()) ||
-         (!has_all_results && context_.has_command_ended()) ||
-         list_unclosed_paths(cut.entries) != list_unclosed_paths(committed.entries) ||
-         has_declarations() != committed.has_declarations;
+  co_return has_changes || (cut.is_declared && !results_.empty()) ||
+      (!has_all_results && context_.has_command_ended()) ||
+      has_declarations() != committed.has_declarations;
 }
 
 Task<Status> CheckpointDrain::commit_snapshot(const Attempt& attempt, CheckpointWriter& writer,
@@ -351,8 +403,10 @@ Task<Status> CheckpointDrain::commit_snapshot(const Attempt& attempt, Checkpoint
       .precopy_directories = committed.precopy_directories,
       .cut_serial = cut.serial,
       .report_path = committed.report_path,
-      .is_emptied = (committed.is_emptied || !committed.copies.empty()) && !has_files(cut.entries),
-      .entries = cut.entries};
+      .is_emptied = (committed.is_emptied || !committed.copies.empty()) && !has_files(cut.entries)};
+  const absl::Cleanup clear_next = [&] { clear_manifest(environment_, next); };
+  next.entries =
+      co_await process_table(environment_, cut.entries.size(), [&] { return cut.entries; });
   // The results do not wait for the copy: the program may delete them after its next generation.
   TaskGroup result_tasks(context_.environment.executor);
   result_tasks.spawn(cutter_->save_results(cut.results, next));
@@ -378,7 +432,7 @@ Task<Status> CheckpointDrain::commit_snapshot(const Attempt& attempt, Checkpoint
          fmt::format("warning: a restart from this commit needs --allow-unclosed, because {}",
                      describe_unclosed_files(cut.entries)));
   }
-  record_commit(committed);
+  co_await record_commit(committed);
   commit_duration_ = context_.environment.executor.get_time() - start_time;
   ++context_.progress_count;
   context_.add_message("commit " + checkpoint_.archive_directory,
@@ -402,37 +456,42 @@ Task<Status> CheckpointDrain::commit_removals(const Attempt& attempt, uint64_t c
   });
 }
 
-void CheckpointDrain::record_commit(const Manifest& committed) {
-  cutter_->set_committed(committed.entries);
+Task<> CheckpointDrain::record_commit(const Manifest& committed) {
   for (ResultDrain& results : results_) results.record_commit(checkpoint_, committed);
+  cutter_->set_committed(co_await duplicate_snapshot(environment_, committed.entries));
 }
 
-void CheckpointDrain::record_final_state(const CheckpointScan& scan) {
-  const Snapshot& committed = cutter_->get_committed();
-  const std::vector<std::string> changed_paths = list_changed_files(scan.entries, committed);
-  const auto is_log = [&](const std::string& path) {
-    return checkpoint_.allows_unclosed(path) ||
-           cutter_->extends_commit(path, scan.entries.at(path));
-  };
+Task<> CheckpointDrain::record_final_state(const CheckpointScan& scan) {
+  const SharedSnapshot committed = cutter_->get_committed();
+  std::vector<std::string> changed_paths =
+      co_await process_table(environment_, scan.entries.size(),
+                             [&] { return list_changed_files(scan.entries, *committed); });
+  const absl::Cleanup clear_paths = [&] { clear_table(environment_, changed_paths); };
+  bool has_only_logs = !changed_paths.empty() && has_files(*committed);
+  for (StepCounter steps; const std::string& path : changed_paths) {
+    if (!has_only_logs) break;
+    if (steps.count_entry()) co_await yield_executor();
+    has_only_logs =
+        checkpoint_.allows_unclosed(path) || cutter_->extends_commit(path, scan.entries.at(path));
+  }
   // A line that follows the last marker must not replace an exit code that requeues the job.
-  if (!changed_paths.empty() && changed_paths.size() <= kMaxUncommittedPathCount &&
-      has_files(committed) && std::ranges::all_of(changed_paths, is_log)) {
-    uncommitted_paths_ = changed_paths;
+  if (has_only_logs) {
+    uncommitted_paths_ = std::exchange(changed_paths, {});
     lacks_only_logs_ = true;
-    return;
+    co_return;
   }
   if (!changed_paths.empty()) {
     warn("end", "the last state is not committed: " +
                     (cutter_->is_declared_only() || is_clean(scan.entries)
                          ? describe_undeclared_change(changed_paths.front())
                          : describe_unclosed_files(scan.entries)));
-    return;
+    co_return;
   }
   // A failed job has named the unclosed files of its last commit, and keeps its exit code.
-  if (is_clean(committed) || context_.get_phase() != DrainPhase::kCommandSucceeded)
+  if (is_clean(*committed) || context_.get_phase() != DrainPhase::kCommandSucceeded)
     uncommitted_paths_.clear();
   const std::set<std::string>& paths = scan.interrupted_paths;
-  if (paths.empty()) return;
+  if (paths.empty()) co_return;
   const auto end = std::ranges::next(paths.begin(), kMaxWarningPathCount, paths.end());
   warn("interrupted",
        fmt::format("warning: {} of the last commit may be incomplete, because a writer died before "

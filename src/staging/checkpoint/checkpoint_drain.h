@@ -46,6 +46,8 @@ class CheckpointDrain {
  private:
   Task<Status> watch_directory();
   Task<Status> cut_if_due();
+  Task<> update_schedule(size_t entry_count,
+                         std::function<void(InstantSchedule&, const Snapshot& latest)> update);
   Task<> warn_about_undeclared_changes();
   std::string describe_undeclared_change(const std::string& path) const;
   Task<Status> commit_repeatedly(Attempt& attempt);
@@ -57,20 +59,22 @@ class CheckpointDrain {
                           std::shared_ptr<Cut> cut);
   Task<Status> begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
                               const std::optional<Manifest>& previous);
-  Task<Result<Snapshot>> select_archived_entries(const Attempt& attempt, Snapshot entries);
-  Status compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
-                               Manifest& next);
-  bool needs_commit(const Cut& cut, const Manifest& committed) const;
+  Task<Result<Snapshot>> select_archived_entries(const Attempt& attempt, const Snapshot& entries);
+  Task<Status> compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
+                                     Manifest& next);
+  Task<bool> needs_commit(const Cut& cut, const Manifest& committed) const;
   bool has_declarations() const;
   Task<Status> commit_snapshot(const Attempt& attempt, CheckpointWriter& writer, Cut& cut);
   Task<Status> commit_removals(const Attempt& attempt, uint64_t cut_serial);
-  void record_commit(const Manifest& committed);
-  void record_final_state(const CheckpointScan& scan);
+  Task<> record_commit(const Manifest& committed);
+  Task<> record_final_state(const CheckpointScan& scan);
   void warn(std::string_view topic, std::string_view text);
 
   DrainContext& context_;
   const Transfer& checkpoint_;
   std::list<ResultDrain>& results_;
+  const StagingEnvironment& environment_ = context_.environment;
+  std::atomic<uint64_t> writer_step_count_ = 0;
   MemoryCharge charge_{context_.environment};
   TaskGroup background_tasks_{context_.environment.executor};
   std::optional<CheckpointCutter> cutter_;

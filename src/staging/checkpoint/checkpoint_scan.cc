@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "metadata/protocol/snapshot_messages.h"
+#include "staging/checkpoint/large_tables.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/transfer/store_directory.h"
 #include "staging/transfer/worker_context.h"
@@ -41,6 +42,8 @@ class Scanner {
           ProgressHandler on_progress)
       : environment_(environment), checkpoint_(checkpoint), on_progress_(std::move(on_progress)) {}
 
+  ~Scanner() { clear_table(environment_, scan_.entries); }
+
   Task<Result<CheckpointScan>> scan_tree() {
     const Result<Attributes> root = co_await look_up_root();
     if (root.get_code() == ENOENT) co_return std::move(scan_);
@@ -49,7 +52,7 @@ class Scanner {
     next_level_.emplace_back("", root->id);
     while (!next_level_.empty()) {
       const auto level = std::exchange(next_level_, {});
-      CO_RETURN_IF_ERROR(co_await run_concurrently(
+      CO_RETURN_IF_ERROR(co_await run_in_steps(
           level.size(), kDirectoryConcurrency,
           [&](size_t index) { return list_directory(level[index].first, level[index].second); }));
       CO_RETURN_IF_ERROR(co_await examine_entries(std::exchange(listed_entries_, {})));
@@ -90,9 +93,13 @@ class Scanner {
       CO_RETURN_IF_ERROR(classify_error(page, path));
       on_progress_();
       if (page->empty()) co_return {};
-      for (DirectoryEntry& listed : *page)
+      for (DirectoryEntry& listed : *page) {
         CO_RETURN_IF_ERROR(
             select_entry({join_path(path, listed.name), directory, std::move(listed)}));
+        if (listed_entries_.size() < batch_size_ || !is_large_table(batch_size_)) continue;
+        CO_RETURN_IF_ERROR(co_await examine_entries(std::exchange(listed_entries_, {})));
+        co_await yield_executor();
+      }
     }
   }
 
@@ -119,9 +126,11 @@ class Scanner {
     }
     const AttributeMap settled =
         co_await get_settled_attributes(environment_, std::move(files), on_progress_);
-    co_return co_await run_concurrently(entries.size(), kCallConcurrency, [&](size_t index) {
-      return add_entry(entries[index], settled);
-    });
+    const Status status =
+        co_await run_in_steps(entries.size(), kCallConcurrency,
+                              [&](size_t index) { return add_entry(entries[index], settled); });
+    clear_table(environment_, entries);
+    co_return status;
   }
 
   /// Returns the attributes of what has the name now, if the listed file has been replaced.
@@ -172,9 +181,13 @@ class Scanner {
   FileSystem& file_system_ = environment_.file_system;
   const Transfer& checkpoint_;
   const ProgressHandler on_progress_;
+  /// Of `examine_entries`, which makes about one call to each node.
+  const size_t batch_size_ = std::max(
+      kEntriesPerStep,
+      GetSettledInodes::kMaxFileCount* environment_.membership.get_view().get_member_count());
   CheckpointScan scan_;
   std::vector<std::pair<std::string, FileId>> next_level_;
-  std::vector<FoundEntry> listed_entries_;  ///< Of the current level.
+  std::vector<FoundEntry> listed_entries_;  ///< Not examined yet.
 };
 
 }  // namespace

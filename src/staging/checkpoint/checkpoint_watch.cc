@@ -209,12 +209,13 @@ void CheckpointWatch::unlock_directory(const UnlockDirectory& request) {
 
 void CheckpointWatch::add_replica_part(ReplicateCut request) {
   const uint64_t serial = request.round.serial;
-  if (serial <= replica_.serial || serial < partial_replica_.serial) return;
-  if (serial != partial_replica_.serial) partial_replica_ = {serial, request.directory_mode};
-  for (auto& [path, entry] : request.entries) partial_replica_.entries[std::move(path)] = entry;
-  if (partial_replica_.entries.size() != request.entry_count) return;
-  replica_ = std::exchange(partial_replica_, {});
-  replica_.first_passes = std::move(request.first_passes);
+  if (serial <= replica_.serial || serial < partial_serial_) return;
+  if (std::exchange(partial_serial_, serial) != serial) clear_table(environment_, partial_entries_);
+  for (auto& [path, entry] : request.entries) partial_entries_[std::move(path)] = entry;
+  if (partial_entries_.size() != request.entry_count) return;
+  replica_ = {serial, request.directory_mode,
+              share_snapshot(environment_, std::exchange(partial_entries_, {})),
+              std::move(request.first_passes)};
   record_saved_results(saved_results_);
 }
 
@@ -429,7 +430,7 @@ Task<Status> CheckpointWatch::wait_for_saved_results(MutationTarget entry) {
   PreserveResults request{round_};
   FileSystem& file_system = environment_.file_system;
   const std::string name(entry.name);
-  std::vector<uint64_t> keys = co_await results_.list_entry_keys(file_system, entry.inode, name);
+  std::vector<uint64_t> keys = co_await results_.list_entry_keys(entry.inode, name);
   if (keys.empty()) co_return {};
   Result<Attributes> file = co_await file_system.look_up_for_opening(entry.inode, name);
   CO_RETURN_IF_ERROR(file);

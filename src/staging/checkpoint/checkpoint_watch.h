@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "staging/checkpoint/cut_messages.h"
+#include "staging/checkpoint/large_tables.h"
 #include "staging/checkpoint/open_handles.h"
 #include "staging/checkpoint/polled_call.h"
 #include "staging/checkpoint/result_tracker.h"
@@ -31,7 +32,7 @@ struct WatchedMutation : ListHook {
 struct CutReplica {
   uint64_t serial = 0;
   std::optional<uint32_t> directory_mode;
-  Snapshot entries;
+  SharedSnapshot entries;              ///< Null without a cut.
   std::vector<uint64_t> first_passes;  ///< See `ReplicateCut`.
   bool is_revoked = false;
 };
@@ -185,11 +186,12 @@ class CheckpointWatch {
   TimePoint leader_reply_time_;
   Condition overwrites_changed_;
   Condition files_preserved_;
-  ResultTracker results_;
+  ResultTracker results_{environment_};
   bool may_have_unsaved_results_ = false;
   uint64_t scanned_serial_ = 0;  ///< Of the latest round that has sent its inodes.
   CutReplica replica_;
-  CutReplica partial_replica_;
+  uint64_t partial_serial_ = 0;
+  Snapshot partial_entries_;             ///< The parts of that round's cut that have arrived.
   ReplicateSavedResults saved_results_;  ///< The latest. It may overtake a `ReplicateCut`.
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "staging/archive/counting_archive.h"
 #include "staging/checkpoint/checkpoint_commit.h"
 #include "staging/checkpoint/held_files.h"
 
@@ -9,8 +10,9 @@ namespace mayfly::staging {
 /// error but kFileNotClosed, only a new writer knows what is committed.
 class CheckpointWriter {
  public:
-  /// The arguments must outlive the writer.
-  CheckpointWriter(WorkerContext& context, Attempt& attempt);
+  /// The arguments must outlive the writer. `step_count` grows whenever this node makes progress.
+  CheckpointWriter(WorkerContext& context, Attempt& attempt, std::atomic<uint64_t>& step_count);
+  ~CheckpointWriter();
 
   /// Creates the directory if it is missing, fences off earlier writers, and completes their
   /// commit. Returns the last committed manifest, if there is one.
@@ -50,13 +52,26 @@ class CheckpointWriter {
     ArchivedCopy copy;
   };
 
+  /// As `Attempt::call_archive`, and counts each call of the archive as a step.
+  template <typename Function>
+  auto call_archive(Function function) {
+    return attempt_.call_archive([this, function = std::move(function)](Archive& archive) {
+      CountingArchive counting_archive(archive, step_count_);
+      return function(counting_archive);
+    });
+  }
+
   Task<Status> keep_previous_commit(const Manifest& next, bool is_declared);
+  Task<Status> run_step(const ArchiveStep& step);
   Task<Status> run_steps(std::vector<ArchiveStep> steps);
+  Task<Status> remove_uncommitted_entries();
+  Task<Status> apply_manifest(const Manifest& manifest);
   Snapshot select_uncopied_files(const Snapshot& snapshot) const;
   Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
   /// Fails with EEXIST if the archive would take two paths of `snapshot` for one.
   Task<Status> check_case_collisions(const Snapshot& snapshot);
   Task<Status> create_directories(const Snapshot& snapshot);
+  Task<Status> create_hidden_directory(const std::string& path, const SnapshotEntry& entry);
   Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;
   std::string make_hidden_path(const std::string& path) const;
@@ -64,9 +79,12 @@ class CheckpointWriter {
   Task<Status> complete_import(const SnapshotEntry& entry);
   Task<Status> restrict_directory(std::string path, uint32_t old_mode, uint32_t mode);
   Task<Status> restrict_directories(const Manifest& next);
+  std::vector<std::string> plan_commit(Manifest& next) const;
 
   WorkerContext& context_;
   Attempt& attempt_;
+  std::atomic<uint64_t>& step_count_;
+  const StagingEnvironment& environment_ = context_.environment;
   FileSystem& file_system_;
   const std::string& path_;
   const CheckpointDirectory directory_;

@@ -76,6 +76,7 @@ Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
 }
 
 void DirectoryLock::record_progress() {
+  on_progress_();
   const TimePoint now = environment_.executor.get_time();
   if (now - renewal_time_ < environment_.io_timeout / kRenewalsPerTimeout) return;
   renewal_time_ = now;
@@ -88,6 +89,7 @@ Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {
   const size_t group_count = divide_rounding_up(nodes_.size(), group_size);
   const auto send_part = [&](size_t index) -> Task<Status> {
     record_progress();
+    if (is_large_table(inodes.size())) co_await yield_executor();  // This node answers at once.
     const auto part = get_part(inodes, index / group_count, kInodesPerCall);
     const auto group = get_part(std::span(nodes_), index % group_count, group_size);
     const WatchInodes request{round_, {part.begin(), part.end()}, {group.begin() + 1, group.end()}};
@@ -106,8 +108,9 @@ Task<Result<CheckpointScan>> DirectoryLock::scan_directory(InodeLister list_inod
         co_await scan_checkpoint(environment_, checkpoint_, [this] { record_progress(); });
     if (scan.get_code() == kConflict) continue;
     CO_RETURN_IF_ERROR(scan);
-    std::vector<WatchedInode> inodes = list_inodes(*scan);
+    std::vector<WatchedInode> inodes = co_await list_inodes(*scan);
     if (inodes == watched_inodes) co_return scan;
+    clear_table(environment_, scan->entries);
     watched_inodes = std::move(inodes);
     CO_RETURN_IF_ERROR(co_await watch_inodes(watched_inodes));
   }
@@ -142,23 +145,27 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
                      ProgressHandler on_progress) {
   const std::vector<NodeId> holders = get_plan_holders(environment);
   std::vector<ReplicateCut> parts;
-  for (const auto& [path, entry] : cut.entries) {
-    if (parts.empty() || parts.back().entries.size() == kEntriesPerCall) {
-      parts.push_back(
-          {{store_path, cut.serial}, cut.directory_mode, cut.entries.size(), cut.first_passes});
+  const size_t entry_count = cut.entries->size();
+  co_await process_table(environment, entry_count, [&] {
+    for (const auto& [path, entry] : *cut.entries) {
+      if (parts.empty() || parts.back().entries.size() == kEntriesPerCall)
+        parts.push_back(
+            {{store_path, cut.serial}, cut.directory_mode, entry_count, cut.first_passes});
+      parts.back().entries.push_back({path, entry});
     }
-    parts.back().entries.push_back({path, entry});
-  }
+  });
   std::ignore =
       co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
-        std::ignore =
-            co_await run_concurrently(parts.size(), 2 * kPartConcurrency, [&](size_t part_index) {
-              on_progress();
-              return environment.endpoint.call(holders[index], parts[part_index],
-                                               make_call_options(environment));
-            });
+        const auto send_part = [&](size_t part_index) -> Task<Status> {
+          on_progress();
+          if (is_large_table(entry_count)) co_await yield_executor();  // This node answers at once.
+          co_return co_await environment.endpoint.call(holders[index], parts[part_index],
+                                                       make_call_options(environment));
+        };
+        std::ignore = co_await run_concurrently(parts.size(), 2 * kPartConcurrency, send_part);
         co_return {};
       });
+  co_await process_table(environment, entry_count, [&] { parts.clear(); });
 }
 
 Task<Status> replicate_saved_results(const StagingEnvironment& environment, const Attempt& attempt,

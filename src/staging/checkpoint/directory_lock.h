@@ -14,11 +14,16 @@ inline uint64_t get_join_count(const View& view) {
 /// every node. Await `release_lock` in any case.
 class DirectoryLock {
  public:
-  using InodeLister = std::function<std::vector<WatchedInode>(const CheckpointScan&)>;
+  using InodeLister = std::function<Task<std::vector<WatchedInode>>(const CheckpointScan&)>;
 
   /// The references must outlive the lock.
-  DirectoryLock(const StagingEnvironment& environment, const Transfer& checkpoint, uint64_t serial)
-      : environment_(environment), checkpoint_(checkpoint), round_{checkpoint.store_path, serial} {}
+  DirectoryLock(
+      const StagingEnvironment& environment, const Transfer& checkpoint, uint64_t serial,
+      ProgressHandler on_progress = [] {})
+      : environment_(environment),
+        checkpoint_(checkpoint),
+        round_{checkpoint.store_path, serial},
+        on_progress_(std::move(on_progress)) {}
 
   Task<Result<std::vector<CutTrigger>>> acquire_lock(std::vector<std::string> result_paths,
                                                      bool has_declarations);
@@ -47,6 +52,7 @@ class DirectoryLock {
   const StagingEnvironment& environment_;
   const Transfer& checkpoint_;
   const RoundId round_;
+  const ProgressHandler on_progress_;
   const std::vector<NodeId> nodes_ = get_participants(environment_);
   const uint64_t join_count_ = get_join_count(environment_.membership.get_view());
   Duration marker_wait_duration_{};

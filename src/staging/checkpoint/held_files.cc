@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "staging/checkpoint/checkpoint_scan.h"
+#include "staging/checkpoint/large_tables.h"
 #include "staging/transfer/copier.h"
 
 namespace mayfly::staging {
@@ -39,27 +40,32 @@ Task<Status> send_pin_requests(const StagingEnvironment& environment, const Atte
 Task<Status> pin_inodes(const StagingEnvironment& environment, const Attempt& attempt,
                         PinOwner owner, std::vector<FileId> files) {
   FilesByNode files_by_node;
-  for (const FileId file : files) {
+  for (StepCounter steps; const FileId file : files) {
+    if (steps.count_entry()) co_await yield_executor();
     const ShardAssignment& assignment =
         environment.membership.get_view().get_assignment(get_inode_shard(file));
     files_by_node[assignment.primary.node].push_back(file);
     if (assignment.is_served()) files_by_node[assignment.backup.node].push_back(file);
   }
-  return send_pin_requests<PinInodes>(environment, attempt, owner, std::move(files_by_node));
+  co_return co_await send_pin_requests<PinInodes>(environment, attempt, owner,
+                                                  std::move(files_by_node));
 }
+
+HeldFiles::~HeldFiles() { clear_table(environment_, files_); }
 
 Task<Status> HeldFiles::hold_files(const Snapshot& files, bool is_locked) {
   std::vector<FileId> ids;
-  for (const auto& [path, entry] : files) {
+  for (StepCounter steps; const auto& [path, entry] : files) {
+    if (steps.count_entry()) co_await yield_executor();
     const Key key(entry.contents.file, path);
     if (entry.type == EntryType::kDirectory || !files_.try_emplace(key, HeldFile{entry}).second)
       continue;
+    if (!pin_epoch_) pin_epoch_ = environment_.membership.get_view().get_epoch();
     ids.push_back(key.first);
     pinned_bytes_ += entry.contents.size;
   }
   if (ids.empty()) co_return {};
   std::erase_if(released_files_, [this](FileId file) { return !find_entries(file).empty(); });
-  if (!pin_epoch_) pin_epoch_ = environment_.membership.get_view().get_epoch();
   CO_RETURN_IF_ERROR(co_await pin_inodes(environment_, attempt_, owner_, ids));
   if (is_locked) co_return {};
   co_return co_await check_existence(std::move(ids));
@@ -189,7 +195,8 @@ bool HeldFiles::needs_clone(const std::string& path, const SnapshotEntry& entry)
          !find_clone(path, entry);
 }
 
-auto HeldFiles::divide_into_batches(const Snapshot& files) const -> std::vector<std::vector<Copy>> {
+auto HeldFiles::divide_into_batches(const Snapshot& files) const
+    -> Task<std::vector<std::vector<Copy>>> {
   struct OpenBatch {
     size_t index = 0;
     uint64_t byte_count = 0;
@@ -197,7 +204,8 @@ auto HeldFiles::divide_into_batches(const Snapshot& files) const -> std::vector<
   const View& view = environment_.membership.get_view();
   std::vector<std::vector<Copy>> batches;
   std::map<NodeId, OpenBatch> open_batches;
-  for (const auto& [path, entry] : files) {
+  for (StepCounter steps; const auto& [path, entry] : files) {
+    if (steps.count_entry()) co_await yield_executor();
     const NodeId node = view.get_assignment(get_inode_shard(entry.contents.file)).primary.node;
     const auto [open, is_new] = open_batches.try_emplace(node, OpenBatch{batches.size()});
     if (is_new) batches.emplace_back();
@@ -207,7 +215,7 @@ auto HeldFiles::divide_into_batches(const Snapshot& files) const -> std::vector<
     if (batch.size() == kMaxBatchSize || open->second.byte_count >= kMaxBatchBytes)
       open_batches.erase(open);
   }
-  return batches;
+  co_return batches;
 }
 
 Task<> HeldFiles::copy_files(Attempt& attempt, std::vector<Copy>& copies) {
@@ -247,7 +255,7 @@ Task<> HeldFiles::unpin_released_files() {
 }
 
 Task<> HeldFiles::release_all() {
-  files_.clear();
+  clear_table(environment_, files_);
   if (!pin_epoch_) co_return;
   const std::vector<NodeId> nodes = get_participants(environment_);
   const UnpinInodes request{owner_};

@@ -27,6 +27,8 @@ class HeldFiles {
   HeldFiles(WorkerContext& context, Attempt& attempt, ProtectionCheck is_protected = nullptr)
       : context_(context), attempt_(attempt), is_protected_(std::move(is_protected)) {}
 
+  ~HeldFiles();
+
   /// Pins each of `files` that is not held yet. Fails with kFileNotClosed if one no longer exists,
   /// which needs no check if `is_locked`.
   Task<Status> hold_files(const Snapshot& files, bool is_locked = false);
@@ -48,7 +50,7 @@ class HeldFiles {
   bool needs_clone(const std::string& path, const SnapshotEntry& entry) const;
 
   /// Divides the held entries `files` into the arguments of `copy_files`, without `archive_path`.
-  std::vector<std::vector<Copy>> divide_into_batches(const Snapshot& files) const;
+  Task<std::vector<std::vector<Copy>>> divide_into_batches(const Snapshot& files) const;
 
   /// Sets the `result` of each of `copies`, which is kFileNotClosed if the file has changed or a
   /// node was lost. Releases those that succeed.

@@ -35,6 +35,8 @@ class InstantSchedule {
   /// Returns whether the last scan will be cut if it lasts, and no round has refused it.
   bool awaits_quiet_state() const { return is_candidate_ && quiet_duration_ == kQuietDuration; }
 
+  size_t get_entry_count() const { return entries_.size(); }
+
   Duration get_scan_delay(Duration scan_duration, TimePoint now) const;
 
  private:
@@ -44,7 +46,7 @@ class InstantSchedule {
   }
   bool is_overdue(TimePoint now) const { return dirty_time_ && now - *dirty_time_ >= interval_; }
 
-  const Duration interval_;
+  Duration interval_;
   Snapshot entries_;                     ///< Of the last scan.
   TimePoint change_time_;                ///< Of the first scan that has found `entries_`.
   std::optional<TimePoint> dirty_time_;  ///< Of the first scan that may have differed from a cut.

@@ -59,7 +59,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
                               [&] { return get_target().make_directory(directory, name, mode); });
     if (!result) co_return result;
     add_entry({directory, name}, result->id, result->type);
-    record_new_entry(serials, ResultTracker::make_entry_key(directory, name));
+    record_new_entry(serials, directory, ResultTracker::make_entry_key(directory, name));
     co_return result;
   }
 
@@ -161,9 +161,9 @@ class WatchingFileSystem final : public ForwardingFileSystem {
       add_entry(entry, opened->attributes.id, FileType::kRegular);
       add_handle(*opened, options, options.truncates || opened->attributes.sync_count == 0);
       if (opened->attributes.sync_count == 0) {
-        record_new_entry(serials, ResultTracker::make_entry_key(directory, name));
-        handles_[opened->handle].created_entry_key =
-            ResultTracker::make_entry_key(directory, name, opened->attributes.id);
+        record_new_entry(serials, directory, ResultTracker::make_entry_key(directory, name));
+        handles_[opened->handle].created_entry = {
+            directory, ResultTracker::make_entry_key(directory, name, opened->attributes.id)};
       }
       if (!options.is_writable && opened->attributes.size == 0) {
         handles_.erase(opened->handle);  // No write can follow.
@@ -264,7 +264,8 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     FileId file;
     HandleState state = HandleState::kSynced;
     bool is_writer = false;
-    std::optional<uint64_t> created_entry_key;  ///< Set if it has created the file.
+    /// The directory and the entry's key, if it has created the file.
+    std::optional<std::pair<FileId, uint64_t>> created_entry;
   };
   using MarkedSerials = std::vector<std::pair<CheckpointWatch*, uint64_t>>;
 
@@ -296,8 +297,9 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   /// The entry `key` had no closed file at some time after `get_marked_serials` returned `serials`.
-  static void record_new_entry(const MarkedSerials& serials, uint64_t key) {
-    for (const auto& [watch, serial] : serials) watch->get_results().record_new_entry(key, serial);
+  static void record_new_entry(const MarkedSerials& serials, FileId directory, uint64_t key) {
+    for (const auto& [watch, serial] : serials)
+      watch->get_results().record_new_entry(directory, key, serial);
   }
 
   Task<> record_entry_if_free(MutationTarget entry) {
@@ -306,7 +308,8 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const Result<Attributes> existing =
         co_await get_target().look_up_for_opening(entry.inode, std::string(entry.name));
     if (existing.get_code() == ENOENT)
-      record_new_entry(serials, ResultTracker::make_entry_key(entry.inode, entry.name));
+      record_new_entry(serials, entry.inode,
+                       ResultTracker::make_entry_key(entry.inode, entry.name));
   }
 
   Task<> start_marker(MutationTarget target, bool is_directory = false) {
@@ -448,11 +451,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const auto call = [&] { return (get_target().*method)(handle); };
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
-    const auto [file, state, is_writer, created_entry_key] = found->second;
+    const auto [file, state, is_writer, created_entry] = found->second;
     found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
     if (releases_handle) handles_.erase(found);
-    if (created_entry_key && (state == kWritten || state == kEmptied))
-      record_new_entry(get_marked_serials(), *created_entry_key);
+    if (created_entry && (state == kWritten || state == kEmptied))
+      record_new_entry(get_marked_serials(), created_entry->first, created_entry->second);
     CO_RETURN_IF_ERROR(co_await run_mutation(WatchedMutation({file}), kNoOffset, call));
     if (state == kWritten || state == kEmptied) {
       const bool is_complete = state == kWritten ? kind != SyncKind::kFlush : releases_handle;

@@ -76,7 +76,7 @@ class Drain::Leader {
     const TimePoint deadline = context_.environment.executor.get_time() + kReplyDelay;
     is_backlog_requested_ = is_backlog_requested_ || request.saves_backlog;
     while (request.phase != DrainPhase::kRunning && !is_complete(request.phase) &&
-           co_await context_.changed.wait(deadline)) {
+           request.path_offset == 0 && co_await context_.changed.wait(deadline)) {
     }
     DrainState state{.is_complete = is_complete(request.phase),
                      .progress_count = context_.progress_count,
@@ -84,19 +84,30 @@ class Drain::Leader {
                      .backlog = backlog_};
     if (index_status_ && !*index_status_ && request.phase == DrainPhase::kRestored)
       state.error = "cannot index the earlier results: " + index_status_->get_error().to_string();
-    uint32_t index = 0;
     for (const CheckpointDrain& checkpoint : checkpoints_) {
       if (!checkpoint.get_error().empty()) state.error = checkpoint.get_error();
-      if (!checkpoint.get_uncommitted_paths().empty()) {
-        state.uncommitted_files.push_back(
-            {index, checkpoint.get_uncommitted_paths(), checkpoint.lacks_only_logs()});
-      }
-      ++index;
     }
+    add_uncommitted_paths(request.path_offset, state);
     co_return state;
   }
 
  private:
+  void add_uncommitted_paths(uint64_t path_offset, DrainState& state) const {
+    constexpr size_t kMaxPageBytes = 64 * kKiB;
+    size_t byte_count = 0;
+    uint32_t checkpoint_index = 0;
+    for (const CheckpointDrain& checkpoint : checkpoints_) {
+      const std::vector<std::string>& paths = checkpoint.get_uncommitted_paths();
+      UncommittedFiles files{checkpoint_index++, {}, checkpoint.lacks_only_logs()};
+      for (size_t index = path_offset - std::min(path_offset, state.uncommitted_path_count);
+           index < paths.size() && byte_count < kMaxPageBytes; ++index) {
+        byte_count += files.paths.emplace_back(paths[index]).size() + sizeof(std::string);
+      }
+      state.uncommitted_path_count += paths.size();
+      if (!files.paths.empty()) state.uncommitted_files.push_back(std::move(files));
+    }
+  }
+
   bool is_complete(DrainPhase phase) {
     if (!context_.is_active()) return false;
     if (phase != DrainPhase::kRestored) return has_ended_;

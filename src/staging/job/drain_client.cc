@@ -12,8 +12,10 @@ constexpr Duration kUnavailableTimeout = 60s;
 
 }  // namespace
 
-Result<staging::DrainState> DrainClient::advance_drain(DrainPhase phase) {
-  auto reply = channel_.call_daemon(staging::AdvanceDrain{phase, last_message_id_}, kReplyTimeout);
+Result<staging::DrainState> DrainClient::advance_drain(DrainPhase phase, uint64_t path_offset) {
+  const staging::AdvanceDrain request{
+      .phase = phase, .last_message_id = last_message_id_, .path_offset = path_offset};
+  auto reply = channel_.call_daemon(request, kReplyTimeout);
   if (channel_.has_no_daemon()) return Error{ENOTCONN, "no daemon is running"};
   ASSIGN_OR_RETURN(staging::DrainState state, std::move(reply));
   for (const staging::DrainMessage& message : std::exchange(state.messages, {})) {

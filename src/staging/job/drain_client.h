@@ -17,7 +17,7 @@ class DrainClient {
 
   /// Makes one try to reach the leader, and prints its new messages. Fails with ENOTCONN if no
   /// daemon is running.
-  Result<staging::DrainState> advance_drain(staging::DrainPhase phase);
+  Result<staging::DrainState> advance_drain(staging::DrainPhase phase, uint64_t path_offset = 0);
 
  private:
   Status wait_for_phase(staging::DrainPhase phase);

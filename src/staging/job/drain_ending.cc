@@ -15,6 +15,26 @@ std::vector<UncommittedFiles> select_all_checkpoints(const StageOutPlan& plan) {
   return files;
 }
 
+/// Returns the state with all of its `uncommitted_files`.
+Task<Result<DrainState>> read_whole_state(StageOutDriver& driver, DrainPhase phase) {
+  CO_ASSIGN_OR_RETURN(DrainState state, co_await driver.advance_drain(phase, 0));
+  std::vector<UncommittedFiles>& lists = state.uncommitted_files;
+  while (true) {
+    uint64_t path_count = 0;
+    for (const UncommittedFiles& files : lists) path_count += files.paths.size();
+    if (path_count >= state.uncommitted_path_count) co_return state;
+    CO_ASSIGN_OR_RETURN(DrainState page, co_await driver.advance_drain(phase, path_count));
+    if (page.uncommitted_path_count != state.uncommitted_path_count) co_return Error{kConflict};
+    for (UncommittedFiles& files : page.uncommitted_files) {
+      if (files.checkpoint_index != lists.back().checkpoint_index) {
+        lists.push_back(std::move(files));
+      } else {
+        std::ranges::move(files.paths, std::back_inserter(lists.back().paths));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Task<std::vector<UncommittedFiles>> end_drain(const StageOutPlan& plan, StageOutDriver& driver,
@@ -27,7 +47,7 @@ Task<std::vector<UncommittedFiles>> end_drain(const StageOutPlan& plan, StageOut
   wait.begin_operation(plan.transfers.front().archive_directory, has_fallback);
   uint64_t progress_count = 0;
   for (Duration reply_time = wait.get_running_time(); !wait.is_abandoned();) {
-    const Result<DrainState> state = co_await driver.advance_drain(phase);
+    const Result<DrainState> state = co_await read_whole_state(driver, phase);
     if (!state) {
       const bool has_no_daemon = state.get_code() == ENOTCONN;
       if (has_no_daemon || wait.get_running_time() - reply_time > kUnavailableTimeout) break;
@@ -59,7 +79,8 @@ Task<std::vector<UncommittedFiles>> end_drain(const StageOutPlan& plan, StageOut
     reply_time = wait.get_running_time();
   }
   // A process that has lost its responsibility leaves the drain to its successor.
-  if (driver.is_responsible()) std::ignore = co_await driver.advance_drain(DrainPhase::kAbandoned);
+  if (driver.is_responsible())
+    std::ignore = co_await driver.advance_drain(DrainPhase::kAbandoned, 0);
   co_return uncommitted_files;
 }
 

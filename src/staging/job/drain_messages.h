@@ -41,7 +41,9 @@ struct DrainState {
   std::string error;  ///< Why the drain is not complete, or has failed to start; or empty.
   uint64_t progress_count = 0;
   std::vector<DrainMessage> messages;
+  /// As many paths from `AdvanceDrain::path_offset` as fit into a message.
   std::vector<UncommittedFiles> uncommitted_files;
+  uint64_t uncommitted_path_count = 0;  ///< Of all checkpoints.
   BacklogState backlog = BacklogState::kPending;
 };
 
@@ -53,6 +55,7 @@ struct AdvanceDrain {
   uint64_t last_message_id = 0;  ///< The reply has only later messages.
   /// Asks a running drain to save, once and with priority, the closed results and the checkpoints.
   bool saves_backlog = false;
+  uint64_t path_offset = 0;  ///< Among the uncommitted paths of all checkpoints.
 
   bool is_valid() const { return phase <= DrainPhase::kAbandoned; }
 };

@@ -39,7 +39,7 @@ class StageOutDriver : public BlockingRunner {
   virtual Task<Result<Totals>> run_job(OpenJob request, const JobWatcher& watcher) = 0;
 
   /// Makes one try to pass `phase` to the drain's leader, and shows its new messages.
-  virtual Task<Result<DrainState>> advance_drain(DrainPhase phase) = 0;
+  virtual Task<Result<DrainState>> advance_drain(DrainPhase phase, uint64_t path_offset) = 0;
 
   /// May also be called from a function that `run_callback` runs.
   virtual void show_message(std::string_view message) = 0;

@@ -33,8 +33,9 @@ class BlockingDriver final : public staging::StageOutDriver {
     co_return;
   }
 
-  Task<Result<staging::DrainState>> advance_drain(staging::DrainPhase phase) override {
-    co_return drain_.advance_drain(phase);
+  Task<Result<staging::DrainState>> advance_drain(staging::DrainPhase phase,
+                                                  uint64_t path_offset) override {
+    co_return drain_.advance_drain(phase, path_offset);
   }
 
   Task<Result<staging::Totals>> run_job(staging::OpenJob request,

@@ -39,8 +39,9 @@ class DaemonDriver final : public StageOutDriver {
   }
 
   // The leader has logged the messages.
-  Task<Result<DrainState>> advance_drain(DrainPhase phase) override {
-    return drain_.advance_drain({phase, INT64_MAX});
+  Task<Result<DrainState>> advance_drain(DrainPhase phase, uint64_t path_offset) override {
+    return drain_.advance_drain(
+        {.phase = phase, .last_message_id = INT64_MAX, .path_offset = path_offset});
   }
 
   Task<Result<Totals>> run_job(OpenJob request, const JobWatcher& watcher) override {

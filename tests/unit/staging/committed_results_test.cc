@@ -708,6 +708,41 @@ TEST(SlowCommitTest, RemovalOfAnEntryThatFollowsTheMarkerDoesNotWait) {
   EXPECT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
 }
 
+/// Removes a file of `parent` that no commit needs, after `count` later directories and behind a
+/// long backlog. Returns whether the generation is committed.
+testing::AssertionResult remove_among_directories(const std::string& parent, int count) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  const bool is_intermediate = parent != "/results";
+  if (is_intermediate) cluster.make_directory(parent);
+  for (const char* path : {"/results/slab0", "/results/slab1"})
+    EXPECT_TRUE(cluster.write_file(path, std::string(kMiB, 'x')));
+  if (!is_intermediate) EXPECT_TRUE(cluster.write_file("/state/step", "1"));
+  cluster.make_directory(parent + "/rank");
+  EXPECT_TRUE(cluster.write_file(parent + "/rank/temporary", "1"));
+  const FileId directory = cluster.find_file(parent + "/rank");
+  for (int index = 0; index < count; ++index) {
+    const std::string path = fmt::format("{}/task{}", parent, index);
+    cluster.make_directory(path);
+    EXPECT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), path)));
+  }
+  if (is_intermediate) EXPECT_TRUE(cluster.write_file("/state/step", "1"));
+  EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/step"));
+  EXPECT_TRUE(cluster.run_on_survivor(cluster.get_survivor().unlink_file(directory, "temporary")));
+  cluster.get_simulation().run_for(5min);
+  return testing::AssertionResult(cluster.get_archive().get_attributes("/saved/step").is_ok());
+}
+
+// The tables of the simulated nodes have 1,024 entries.
+TEST(SlowCommitTest, RemovalOfAnIntermediateDoesNotWaitAfterManyDirectories) {
+  expect_rule_is_needed("full_table_delays_removals",
+                        [] { return remove_among_directories("/scratch", 1100); });
+}
+
+TEST(SlowCommitTest, RemovalOfANewResultDoesNotWaitAfterManyOthers) {
+  expect_rule_is_needed("full_table_delays_removals",
+                        [] { return remove_among_directories("/results", 1100); });
+}
+
 /// Runs `scenario`, which writes the marker and removes the result `path` behind a slow precopy.
 void expect_result_in_commit(const std::string& path,
                              const std::function<void(ResultCluster&)>& scenario) {

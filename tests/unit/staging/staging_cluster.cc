@@ -32,6 +32,7 @@ class StagingCluster::Runner final : public BlockingRunner {
     }
     co_await sleep_for(cluster_.simulation_.get_random_duration(100us, 5ms));
     cluster_.calling_node_ = node_;
+    ++cluster_.blocking_call_count_;
     function();
     if (const auto duration = std::exchange(cluster_.hang_duration_, std::nullopt))
       co_await sleep_for(*duration);

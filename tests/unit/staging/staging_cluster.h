@@ -31,6 +31,9 @@ class StagingCluster {
   /// Returns the node that executes the current operation of the archive.
   NodeId get_calling_node() const { return calling_node_; }
 
+  /// Counts the functions that the nodes have run outside their executors.
+  uint64_t get_blocking_call_count() const { return blocking_call_count_; }
+
   /// Pauses `node` once it has decided on its next blocking call, which it makes when it resumes.
   void pause_before_next_archive_call(NodeId node) { node_to_pause_ = node; }
 
@@ -99,6 +102,7 @@ class StagingCluster {
   SimulatedArchive archive_;
   ReportFiles files_;
   NodeId calling_node_;
+  uint64_t blocking_call_count_ = 0;
   std::optional<NodeId> node_to_pause_;
   std::optional<Duration> hang_duration_;
   std::function<Status(NodeId)> check_mount_ = [](NodeId) { return Status(); };
