@@ -16,6 +16,9 @@ NON_VOTER_RANK = 5
 OBSERVATION_SECONDS = 10
 # The measurement of a busy node can take 18 s, and other tests share the machine.
 STALL_LIMIT_SECONDS = 40
+# The calls of an evicted node wait for the end of its fault, which lasts until the others have made
+# progress. `check_stalls` limits the calls of the others.
+DAEMON_OPTIONS = ("--io-timeout=1h",)
 
 
 def drop_large_packets(cluster, rank):
@@ -33,7 +36,7 @@ def lose_packets(cluster, rank):
     (lose_packets, FIRST_LEADER_RANK),
 ])
 def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_node, rank):
-    cluster = start_cluster(node_count=NODE_COUNT)
+    cluster = start_cluster(node_count=NODE_COUNT, daemon_options=DAEMON_OPTIONS)
     other_ranks = cluster.network.get_other_ranks([rank])
     recording = Recording(cluster)
     bulk_writes = Recording(cluster, "bulk", other_ranks[:2], workers_per_node=1)

@@ -21,6 +21,7 @@ FAULTY_RANK = 2
 CRASHED_RANK = 3
 MEMORY_BYTES = 128 * MIB
 OPERATION_COUNT = 50
+DEFAULT_IO_TIMEOUT_SECONDS = 60
 
 
 class Load:
@@ -55,10 +56,13 @@ class Load:
             recording.check_promises(divides_read_back=True)
 
 
+CLUSTER_OPTIONS = {"node_count": NODE_COUNT, "memory_bytes": MEMORY_BYTES,
+                   "disk_bytes": 1024 * MIB, "separate_disk_ranks": (FAULTY_RANK,)}
+
+
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(node_count=NODE_COUNT, memory_bytes=MEMORY_BYTES, disk_bytes=1024 * MIB,
-                         separate_disk_ranks=(FAULTY_RANK,))
+    return start_cluster(**CLUSTER_OPTIONS)
 
 
 def get_faulty_node(cluster):
@@ -116,7 +120,9 @@ LINK_FAULTS = {
 
 @pytest.mark.xdist_group("load_2")
 @pytest.mark.parametrize("fault", LINK_FAULTS)
-def test_crash_while_a_link_is_degraded(cluster, fault):
+def test_crash_while_a_link_is_degraded(start_cluster, fault):
+    # The calls of the evicted node wait for the end of its fault, which has no fixed duration.
+    cluster = start_cluster(**CLUSTER_OPTIONS, daemon_options=("--io-timeout=1h",))
     load = Load(cluster)
     cluster.disconnected_ranks.add(FAULTY_RANK)
     with LINK_FAULTS[fault](cluster.network):
@@ -124,6 +130,8 @@ def test_crash_while_a_link_is_degraded(cluster, fault):
         load.crash_node()
         load.wait_for_progress(cluster.network.get_other_ranks([FAULTY_RANK, CRASHED_RANK]))
     load.check_promises()
+    for recording in load.recordings.values():
+        recording.check_stalls(DEFAULT_IO_TIMEOUT_SECONDS)
     assert cluster.read_evicted_ranks() == [FAULTY_RANK, CRASHED_RANK]
 
 
