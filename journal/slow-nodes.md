@@ -36,6 +36,8 @@ machine at a load average near 50, in the measurements that ran their full time:
 
 The first two rows look alike in their round trips. The limit of 1/16 was chosen once. A path without any echo does not need the
 count: a connection deep in its backoff retransmits nothing for seconds. It needs prompt small messages instead, and three connections.
+That is not enough at scale. The hot holder on 256 machines retransmitted about a third of its segments, and one of 255 reporters would then
+see no echo by chance (estimated). So if the small messages meet a queue, the verdict must recur four times, as for a peer that knows its load.
 
 Everything but a failed path beside fast, clean references now needs a third node's measurement. That takes 2 s, which a
 retirement saves because it waits for no lease. The third node can also reduce "failed" to "slow".

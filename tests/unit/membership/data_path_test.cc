@@ -1,5 +1,6 @@
 // Nodes whose heartbeats pass but whose data does not. All times are simulated.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/membership/health/link_monitor.h"
@@ -195,6 +196,25 @@ TEST(DataPathTest, LinkWhoseQueueOverflowsWithForeignTrafficEvictsNobody) {
   EXPECT_EQ(cluster.count_actions(), 1);
 }
 
+void drop_echoes_from(LoadedCluster& cluster, NodeId source) {
+  cluster.get_network().set_frame_filter([=](const FrameSummary& frame) {
+    return frame.source == source && frame.message_type == get_message_type<EchoRequest>()
+               ? FrameAction::kDrop
+               : FrameAction::kDeliver;
+  });
+}
+
+TEST(DataPathTest, EchoesThatAQueueOfForeignTrafficDropsEvictOnlyAfter18Seconds) {
+  check_rule("foreign_queue_ignored", [](LoadedCluster& cluster) {
+    cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+    drop_echoes_from(cluster, kNonVoter);
+    cluster.start_client(kClient, kNonVoter);
+    const bool has_kept_lease = cluster.keeps_lease(kNonVoter, 18s);
+    EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 5s));
+    return has_kept_lease;
+  });
+}
+
 TEST(DataPathTest, LossesOfTheMeasuringNodeDoNotGetASlowPeerEvicted) {
   LoadedCluster cluster({.completes_backfills = true});
   cluster.get_network().set_link_faults({6}, {.packet_loss_probability = 0.08});
@@ -357,19 +377,32 @@ TEST(DataPathTest, NodeWithASaturatedLinkIsNotEvicted) {
 
 // All nodes ask for one file at once. The replies take 14 s, and overflow the holder's queue.
 TEST(DataPathTest, NodeThatSendsABacklogIsNotEvicted) {
-  check_rule("queued_bytes_count_as_sent", [](LoadedCluster& cluster) {
+  const auto is_correct = [](LoadedCluster& cluster) {
     cluster.get_network().limit_links(8 * kMiB);
-    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
-      return frame.source == kNonVoter && frame.message_type == get_message_type<EchoRequest>()
-                 ? FrameAction::kDrop
-                 : FrameAction::kDeliver;
-    });
+    drop_echoes_from(cluster, kNonVoter);
     for (uint32_t index = 0; index < 64 * kNonVoter.value; ++index) {
       cluster.start_download({index % kNonVoter.value}, kNonVoter);
     }
     cluster.run_for(14s);
     return cluster.count_actions() == 0;
-  });
+  };
+  check_rule("queued_bytes_count_as_sent", is_correct);
+  // The holder's own report suffices, as it must on a link with a short queue.
+  LoadedCluster cluster({.planted_bug = "foreign_queue_ignored"});
+  EXPECT_TRUE(is_correct(cluster));
+}
+
+// journal/bugs/core-faulty-node-with-backlog-is-evicted-late.md
+TEST(ExpectedFailureTest, FaultyNodeWithABacklogIsEvictedInTime) {
+  LoadedCluster cluster;
+  cluster.get_network().limit_links(8 * kMiB);
+  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+  for (uint32_t index = 0; index < 1024; ++index) {
+    cluster.start_download({index % kNonVoter.value}, kNonVoter);
+  }
+  const bool is_evicted = cluster.wait_for_eviction(kNonVoter, kMaxStall);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted), "is_evicted");
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 15s));
 }
 
 TEST(DataPathTest, SenderWithoutABacklogIsEvictedInTime) {

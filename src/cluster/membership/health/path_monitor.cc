@@ -31,9 +31,11 @@ constexpr uint32_t kMinStallCount = 4;
 constexpr int kDegradedRatio = 8;
 /// With this loss even recalls and renewals take seconds, so a retirement would not end the stalls.
 constexpr double kFailedLossRate = 1.0 / 16;
-/// A peer that answers small messages this fast has had the time for many echoes.
-constexpr Duration kPromptRoundTrip = kMeasurementTimeout / kMinEchoCount;
-constexpr Duration kUnqueuedLoadRoundTrip = 5ms;
+/// A small message that is this fast has waited for neither a retransmission nor a time slice.
+constexpr Duration kPromptRoundTrip = 180ms;
+/// One may be late by chance, and the last may be in flight.
+constexpr uint32_t kMaxLateLoadReplyCount = 2;
+constexpr Duration kMinQueuedRoundTrip = 5ms;
 /// An overflowing queue can drop a connection's retransmissions for several seconds.
 constexpr uint32_t kSaturatedVerdictCount = 4;
 
@@ -66,6 +68,14 @@ bool has_heavy_loss(const PathMeasurement& measurement) {
   return get_loss_rate(measurement.counts) >= kFailedLossRate;
 }
 
+Duration get_median_round_trip(std::span<const PathMeasurement> references) {
+  std::vector<Duration> round_trips;
+  for (const PathMeasurement& series : references)
+    round_trips.push_back(series.get_mean_round_trip());
+  std::ranges::sort(round_trips);
+  return round_trips[round_trips.size() / 2];
+}
+
 double get_common_loss_rate(std::span<const PathMeasurement> references) {
   RetransmissionCounts counts;
   for (const PathMeasurement& series : references) counts.add_counts(series.counts);
@@ -73,6 +83,11 @@ double get_common_loss_rate(std::span<const PathMeasurement> references) {
 }
 
 }  // namespace
+
+size_t PathMonitor::Observations::count_load_replies(Duration max_round_trip) const {
+  return std::ranges::count_if(load_round_trips,
+                               [&](Duration round_trip) { return round_trip <= max_round_trip; });
+}
 
 PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
   Endpoint& endpoint = context_.endpoint;
@@ -171,21 +186,29 @@ Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
   const bool has_backlog = measurement.is_peer_busy && !indicates_loss(measurement);
   // A node that was paused itself lacks references. A silent peer is left to `LinkMonitor`.
   if (is_cleared(measurement) || has_backlog ||
-      observations->references.size() < kMinReferenceCount || observations->load_reply_count == 0) {
+      observations->references.size() < kMinReferenceCount ||
+      observations->load_round_trips.empty()) {
     co_return std::nullopt;
   }
+  const bool are_small_messages_prompt =
+      observations->count_load_replies(kPromptRoundTrip) + kMaxLateLoadReplyCount >=
+          observations->load_request_count ||
+      is_bug_planted("late_echo_counts_as_lost");
   const bool is_blocked =
-      measurement.silent_duration >= kMeasurementTimeout &&
-      (observations->total_load_round_trip / observations->load_reply_count <= kPromptRoundTrip ||
-       is_bug_planted("late_echo_counts_as_lost"));
-  // Another program's traffic can make a link drop as many packets, but then its queue is full.
-  const bool has_empty_queue =
-      indicates_loss(measurement) ||
-      observations->unqueued_reply_count * kLosslessEchoDivisor >= observations->load_reply_count;
-  const bool is_lossy = has_empty_queue && has_heavy_loss(measurement);
-  const Verdict verdict{
-      .has_failed = is_blocked || is_lossy || is_bug_planted("slow_node_evicted"),
-      .may_be_saturated = observations->peer_load.may_be_saturated && !indicates_loss(measurement)};
+      measurement.silent_duration >= kMeasurementTimeout && are_small_messages_prompt;
+  // The peer cannot see another program's traffic, but the queue that it fills delays all messages.
+  const Duration unqueued_round_trip =
+      std::max(kMinQueuedRoundTrip, 2 * get_median_round_trip(observations->references));
+  const bool has_queue =
+      observations->count_load_replies(unqueued_round_trip) * kLosslessEchoDivisor <
+          observations->load_round_trips.size() &&
+      !indicates_loss(measurement) && !is_bug_planted("foreign_queue_ignored") &&
+      !is_bug_planted("queued_bytes_count_as_sent");
+  const Verdict verdict{.has_failed = is_blocked || (has_heavy_loss(measurement) && !has_queue) ||
+                                      is_bug_planted("slow_node_evicted"),
+                        .may_be_saturated = (observations->peer_load.may_be_saturated &&
+                                             !indicates_loss(measurement)) ||
+                                            (is_blocked && has_queue)};
   if (!verdict.has_failed && view.is_retired(peer)) co_return std::nullopt;
   if (is_bug_planted("references_ignored")) co_return verdict;
   const Comparison comparison =
@@ -198,9 +221,8 @@ Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
 
 PathMonitor::Comparison PathMonitor::compare_with_references(
     NodeId peer, const PathMeasurement& measurement, bool is_blocked,
-    std::vector<PathMeasurement> references) {
-  std::ranges::sort(references, {}, &PathMeasurement::get_mean_round_trip);
-  const Duration reference = references[references.size() / 2].get_mean_round_trip();
+    std::span<const PathMeasurement> references) {
+  const Duration reference = get_median_round_trip(references);
   const double common_loss_rate = get_common_loss_rate(references);
   spdlog::info("echoes to other nodes than {} took {} us; {:.1f}% were retransmitted", peer,
                reference / 1us, 100 * common_loss_rate);
@@ -233,12 +255,10 @@ Task<> PathMonitor::collect_observations(NodeId peer, std::shared_ptr<Observatio
 Task<> PathMonitor::request_load(NodeId peer, std::shared_ptr<Observations> observations) {
   const TimePoint start_time = context_.executor.get_time();
   const CallOptions options{.deadline = start_time + kMeasurementTimeout};
+  ++observations->load_request_count;
   if (const auto load = co_await context_.endpoint.call(peer, LoadRequest{}, options)) {
     observations->peer_load = *load;
-    ++observations->load_reply_count;
-    const Duration round_trip = context_.executor.get_time() - start_time;
-    observations->total_load_round_trip += round_trip;
-    if (round_trip <= kUnqueuedLoadRoundTrip) ++observations->unqueued_reply_count;
+    observations->load_round_trips.push_back(context_.executor.get_time() - start_time);
   }
 }
 

@@ -33,12 +33,13 @@ class PathMonitor {
   /// What this node observes while the echoes to a peer are slow.
   struct Observations {
     std::vector<PathMeasurement> references;
-    LoadRequest::Reply peer_load;  ///< The latest of `load_reply_count` answers.
-    uint32_t load_reply_count = 0;
-    uint32_t unqueued_reply_count = 0;  ///< Those that were too fast for a queue on the link.
-    Duration total_load_round_trip{};
+    uint32_t load_request_count = 0;
+    std::vector<Duration> load_round_trips;  ///< Of the answered ones, which are small messages.
+    LoadRequest::Reply peer_load;            ///< The latest answer.
     bool is_finished = false;
     Condition finished;
+
+    size_t count_load_replies(Duration max_round_trip) const;
   };
 
   struct Verdict {
@@ -59,7 +60,7 @@ class PathMonitor {
   Task<std::optional<Verdict>> judge_path(NodeId peer, LeaseId peer_lease_id);
   static Comparison compare_with_references(NodeId peer, const PathMeasurement& measurement,
                                             bool is_blocked,
-                                            std::vector<PathMeasurement> references);
+                                            std::span<const PathMeasurement> references);
   Task<> collect_observations(NodeId peer, std::shared_ptr<Observations> observations);
   Task<> request_load(NodeId peer, std::shared_ptr<Observations> observations);
   /// Returns as much of `verdict` as another member's measurement of `peer` supports.
