@@ -95,6 +95,7 @@ int run_subcommand(const Arguments& arguments) {
       status = verify_report(arguments.staging.report_paths.report);
       break;
     case Subcommand::kDown:
+      resume_cleanup_of_other_jobs(arguments.get_state_directory());
       status = shut_down_store(arguments.get_state_directory());
       if (status.get_code() == ENOENT) return report_error(status.get_error(), kExitSuccess);
       break;

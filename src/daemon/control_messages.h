@@ -90,8 +90,13 @@ struct DetectWorkers {
   using Reply = bool;
 };
 
+/// Asks whether the supervisor's data process is alive.
+struct DetectDataProcess {
+  using Reply = bool;
+};
+
 using SupervisorRequest = std::variant<DescribeStore, AnnounceNode, TearDownNode, ReplaceNode,
-                                       GetSignalCount, DetectWorkers>;
+                                       GetSignalCount, DetectWorkers, DetectDataProcess>;
 
 /// One data process's usage, and its view of the store.
 struct NodeReport {

@@ -109,7 +109,7 @@ std::vector<pid_t> find_child_processes(pid_t parent, std::string_view name_pref
 }
 
 std::string find_job_variable() {
-  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
+  for (const char* name : kJobIdVariables) {
     const std::string job_id = get_variable(name);
     if (!job_id.empty()) return fmt::format("{}={}", name, job_id);
   }

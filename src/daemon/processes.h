@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ std::vector<pid_t> list_processes();
 
 /// Returns the children of `parent` whose process names begin with `name_prefix`.
 std::vector<pid_t> find_child_processes(pid_t parent, std::string_view name_prefix = {});
+
+inline constexpr std::array kJobIdVariables = {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"};
 
 /// Returns NAME=VALUE of the variable that identifies this process's batch job, or an empty string.
 std::string find_job_variable();

@@ -149,6 +149,15 @@ Result<std::unique_ptr<StateDirectory>> StateDirectory::open(const std::filesyst
   return std::unique_ptr<StateDirectory>(new StateDirectory(path, *std::move(file)));
 }
 
+void StateDirectory::resume_cleanup(const std::filesystem::path& path) {
+  Result<FileDescriptor> file = open_lock_file(path, 0);
+  if (!file || find_lock(*file, kAllSlots) || find_lock(*file, kCleanupProcessRange)) return;
+  StateDirectory state(path, *std::move(file));
+  state.abandon();
+  // The store may run on elsewhere, so only that process may remove a mount.
+  if (state.cleanup_list_.has_remaining_mount()) state.start_cleanup_process();
+}
+
 StateDirectory::~StateDirectory() {
   // Unlocking comes first, or two processes that leave together would each defer to the other.
   set_lock(lock_file_, kAllSlots, F_UNLCK);

@@ -42,6 +42,10 @@ class StateDirectory {
   /// Opens the directory without taking a slot. Fails with ENOENT if it holds no store's files.
   static Result<std::unique_ptr<StateDirectory>> open(const std::filesystem::path& path);
 
+  /// Starts a cleanup process for the directory if all its processes have been killed. The caller
+  /// must have no threads, and no object for that directory.
+  static void resume_cleanup(const std::filesystem::path& path);
+
   /// Releases the slots, and removes everything if no other process holds one.
   ~StateDirectory();
 

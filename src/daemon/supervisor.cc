@@ -18,6 +18,7 @@
 #include "daemon/node_announcer.h"
 #include "daemon/oom_priority.h"
 #include "daemon/processes.h"
+#include "daemon/state_discovery.h"
 #include "runtime/tcp/tcp_transport.h"
 
 namespace mayfly {
@@ -267,6 +268,10 @@ class Supervisor {
     respond(encode(Result<bool>(may_have_workers(self_.mount))));
   }
 
+  void serve_request(const DetectDataProcess&, const Responder& respond) const {
+    respond(encode(Result<bool>(has_data_process_.load())));
+  }
+
   void serve_request(const AnnounceNode& request, const Responder& respond) {
     if (!node_) return respond(encode(Status(Error{ECONNREFUSED})));
     record_node(request.node);
@@ -324,6 +329,7 @@ Status run_supervisor(const DaemonOptions& options) {
                                             ? Secret::take_from_environment(kSecretVariable)
                                             : Secret::load_file(options.secret_file));
   reset_inherited_oom_score();
+  resume_cleanup_of_other_jobs(options.settings.state_directory);
   ASSIGN_OR_RETURN(std::unique_ptr<LocalNode> node, bring_up_node(options, secret, signals));
   // The launch monitor now ends srun, which has forwarded standard error so far.
   if (options.launch_monitor && !get_variable("SLURM_STEP_ID").empty()) {

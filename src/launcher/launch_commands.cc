@@ -22,6 +22,8 @@ constexpr std::array kWorkerTaskVariables = {
     "SLURM_CPUS_PER_GPU",   "SLURM_CPUS_PER_TASK", "SLURM_EXACT",       "SLURM_EXCLUSIVE",
     "SLURM_NTASKS_PER_GPU", "SLURM_TRES_PER_TASK", "SRUN_CPUS_PER_TASK"};
 
+constexpr const char* kCustomLauncherShell = "sh";
+
 void append_words(CommandLine& command, const CommandLine& words) {
   command.insert(command.end(), words.begin(), words.end());
 }
@@ -100,7 +102,7 @@ CommandLine make_mpirun_command(const StepNodes& nodes) {
 CommandLine make_custom_command(const std::string& text, uint32_t node_count) {
   const std::string launcher =
       absl::StrReplaceAll(text, {{std::string(kNodeCountPlaceholder), fmt::to_string(node_count)}});
-  return {"sh", "-c", fmt::format(R"(exec {} "$@")", launcher), "sh"};
+  return {kCustomLauncherShell, "-c", fmt::format(R"(exec {} "$@")", launcher), "sh"};
 }
 
 /// The environment variables of one major version of Open MPI, and its daemon.
@@ -245,16 +247,17 @@ CommandLine make_task_command(const std::string& executable, const StepNodes& st
 }
 
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor) {
-  const bool is_mpirun_in_slurm_job =
-      command.front() == "mpirun" && !get_variable("SLURM_JOB_ID").empty();
-  const std::string agent_prefix = is_mpirun_in_slurm_job ? make_held_step_prefix() : "";
+  const bool is_mpirun = command.front() == "mpirun";
+  const bool may_start_srun = (is_mpirun || command.front() == kCustomLauncherShell) &&
+                              !get_variable("SLURM_JOB_ID").empty();
+  const std::string agent_prefix = is_mpirun && may_start_srun ? make_held_step_prefix() : "";
   const auto set_environment = [&](pid_t) {
     for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
     for (const auto& stream : kSrunStreamVariables) ::unsetenv(stream.variable);
     // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
     ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
-    if (!is_mpirun_in_slurm_job) return;
-    // The options of `make_srun_command`, for the srun that mpirun starts.
+    if (!may_start_srun) return;
+    // The options of `make_srun_command`, for the srun that the launcher starts.
     for (const char* name : {"SLURM_NO_KILL", "SLURM_OVERLAP", "SLURM_WHOLE"}) {
       ::setenv(name, "set", 1);
     }

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "daemon/options.h"
 #include "daemon/spawned_process.h"
+#include "daemon/state_discovery.h"
 
 namespace mayfly {
 
@@ -17,9 +17,6 @@ enum class Launcher : uint8_t {
 
 /// In a `LaunchOptions::launcher_command`, this stands for the node count.
 inline constexpr std::string_view kNodeCountPlaceholder = "{nodes}";
-
-/// Returns the value of an environment variable, or an empty string.
-using VariableLookup = std::function<std::string(const char* name)>;
 
 /// Implements `--launcher auto`.
 Launcher detect_launcher(const VariableLookup& get_value);
@@ -45,6 +42,9 @@ struct LaunchOptions {
   ClusterSettings settings;
   CommandLine launcher_arguments;       ///< Added to those of the launcher.
   bool allows_unguarded_hosts = false;  ///< See launcher/unguarded_hosts.h.
+  bool uses_all_job_nodes = false;      ///< The node count is the default.
+  bool has_lost_nodes =
+      false;  ///< Slurm has removed nodes from the job, and the count is the rest.
   /// Shell text that starts one task on each node from the words that follow it.
   std::string launcher_command;
 };

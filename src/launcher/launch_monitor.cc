@@ -119,7 +119,7 @@ class MonitorProcess {
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     LaunchOptions options = options_;
     std::optional<StepNodes> step_nodes;
-    if (may_omit_nodes()) {
+    if (may_omit_nodes() || options.has_lost_nodes) {
       ASSIGN_OR_RETURN(step_nodes, select_daemon_nodes(options.launcher_arguments));
       // mpirun would size the store for the usable nodes, and a dead one would have no rank.
       if (options.settings.node_count == 0 && !step_nodes->usable_names.empty()) {
@@ -425,6 +425,19 @@ class MonitorProcess {
   int unanswered_search_count_ = 0;
 };
 
+/// Slurm removes a dead node from the job, but not from its variables. With --min-nodes, that node
+/// keeps its rank.
+void omit_lost_nodes(LaunchOptions& options) {
+  if (!options.uses_all_job_nodes || options.settings.min_node_count != 0 ||
+      get_initial_node_count() == 0 ||
+      (options.launcher != Launcher::kSlurm && options.launcher != Launcher::kMpi)) {
+    return;
+  }
+  const Result<std::vector<std::string>> names = query_node_names();
+  options.has_lost_nodes = names && names->size() < get_initial_node_count();
+  if (options.has_lost_nodes) options.settings.node_count = names->size();
+}
+
 /// Forks twice. Slurm may signal all descendants of the batch script, and SIGTERM makes srun kill
 /// the daemons.
 Status start_monitor_process(const LaunchOptions& options, MessagePipe owner) {
@@ -459,6 +472,7 @@ Result<LaunchMonitor> LaunchMonitor::launch_store(LaunchOptions options,
   std::optional<Duration>& grace_period = options.settings.grace_period;
   // The last third is for the final stage-out.
   if (!grace_period && kill_wait > 0s) grace_period = kill_wait * 2 / 3;
+  omit_lost_nodes(options);
   ASSIGN_OR_RETURN(auto ends, MessagePipe::create_pair());
   RETURN_IF_ERROR(start_monitor_process(options, std::move(ends.second)));
   const int pipe = ends.first.get_descriptor();

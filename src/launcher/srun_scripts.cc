@@ -32,17 +32,6 @@ constexpr const char* kUnpackScript = R"(eval "set -- $*"
 if ! type -P -- "$1" > /dev/null && [ -x "./$1" ]; then set -- "./$1" "${@:2}"; fi
 exec -- "$@")";
 
-/// Returns an equivalent of `command` with few arguments. dash would drop exported functions, and
-/// variables whose names are not identifiers. With -p, bash reads no BASH_ENV.
-CommandLine pack_arguments(const CommandLine& command) {
-  CommandLine packed = {"/bin/bash", "--norc", "-p", "-c", kUnpackScript, "bash", ""};
-  for (const std::string& word : command) {
-    if (packed.back().size() + word.size() > kMaxPackedArgumentBytes) packed.emplace_back();
-    packed.back() += fmt::format(" '{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
-  }
-  return packed;
-}
-
 template <typename Query>
 auto wait_for_controller(Query query) {
   decltype(query()) result = Error{EAGAIN};
@@ -129,6 +118,17 @@ int run_script(const Script& script, const CommandLine& command) {
 }
 
 }  // namespace
+
+// dash would drop exported functions, and variables
+// whose names are not identifiers. With -p, bash reads no BASH_ENV.
+CommandLine pack_arguments(const CommandLine& command) {
+  CommandLine packed = {"/bin/bash", "--norc", "-p", "-c", kUnpackScript, "bash", ""};
+  for (const std::string& word : command) {
+    if (packed.back().size() + word.size() > kMaxPackedArgumentBytes) packed.emplace_back();
+    packed.back() += fmt::format(" '{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
+  }
+  return packed;
+}
 
 Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments) {
   const auto may_name_script = [](const std::string& word) {

@@ -11,6 +11,9 @@
 
 namespace mayfly {
 
+/// Returns an equivalent of `command` with few arguments, which finds its program as Slurm does.
+CommandLine pack_arguments(const CommandLine& command);
+
 /// Returns the `arguments` of the program `srun` with these scripts. This process must become srun.
 Result<CommandLine> add_srun_scripts(const std::string& srun, CommandLine arguments);
 

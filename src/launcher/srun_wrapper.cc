@@ -11,6 +11,7 @@
 #include "daemon/slurm_client.h"
 #include "daemon/srun_link.h"
 #include "daemon/state_directory.h"
+#include "daemon/state_discovery.h"
 #include "daemon/system.h"
 #include "launcher/slurm_client_path.h"
 #include "launcher/srun_options.h"
@@ -81,6 +82,10 @@ class SrunRewriter {
     if (!is_in_store(directory_) || command.empty()) return arguments;
     if (!can_wrap_command(options, command)) return make_directory_error(directory_);
     words.insert(words.begin(), make_job_name_option(command));
+    // Unlike Slurm, env searches only PATH.
+    const bool is_bare_name = command.front().find('/') == std::string::npos;
+    if (is_bare_name && ::access((directory_ / command.front()).c_str(), X_OK) == 0)
+      command = pack_arguments(command);
     words.insert(words.end(),
                  {"--chdir=/tmp", "/usr/bin/env", "--chdir=" + find_store_path(directory_)});
     words.insert(words.end(), command.begin(), command.end());
@@ -165,7 +170,7 @@ void enable_srun_wrapper(const std::filesystem::path& state_directory) {
   const std::filesystem::path program = std::filesystem::read_symlink(directory / "srun", error);
   if (error || !load_store(state_directory)) return;
   ::setenv(preload::kSrunWrapperVariable, program.c_str(), 1);
-  ::setenv("MAYFLY_STATE_DIR", state_directory.c_str(), 1);
+  export_state_directory(state_directory);
   ::setenv("PATH", fmt::format("{}:{}", directory.string(), get_variable("PATH")).c_str(), 1);
 }
 
@@ -174,9 +179,11 @@ Result<CommandLine> rewrite_srun_command(CommandLine arguments) {
   ASSIGN_OR_RETURN(const std::string srun, find_real_srun());
   const ScopedSlurmClientPath path(srun);
   ::setenv(preload::kSrunCheckedVariable, "1", 1);
-  const std::filesystem::path state_directory = get_variable("MAYFLY_STATE_DIR");
+  const std::filesystem::path state_directory = get_state_directory_variable(get_variable);
   if (const Result<StoreAccess> store = load_store(state_directory)) {
-    ASSIGN_OR_RETURN(arguments, exclude_unguarded_hosts(srun, arguments, *store));
+    const HostSurvey survey = survey_hosts(*store);
+    ASSIGN_OR_RETURN(arguments, exclude_unguarded_hosts(srun, arguments, survey));
+    ASSIGN_OR_RETURN(arguments, avoid_lost_hosts(srun, arguments, survey));
     ASSIGN_OR_RETURN(arguments, SrunRewriter(srun, *store).rewrite_arguments(arguments));
     ASSIGN_OR_RETURN(arguments, add_srun_scripts(srun, arguments));
   }

@@ -14,33 +14,14 @@
 namespace mayfly {
 namespace {
 
-/// A host that has rebooted refuses the connection. One that is silent starts no task either.
-constexpr ControlTimeouts kSupervisorTimeouts{.connect = 300ms};
 constexpr Duration kProbeTimeout = 30s;
 constexpr const char* kProbeConfirmation = "mayfly: guarded host";
-
-std::string remove_domain(const std::string& host_name) {
-  return host_name.substr(0, host_name.find('.'));
-}
 
 /// A job that COMMAND submits inherits the variables, but does not use this store.
 bool is_check_enabled() {
   return !get_variable(preload::kCheckedRootVariable).empty() &&
          get_variable(preload::kCheckedJobVariable) ==
              "SLURM_JOB_ID=" + get_variable("SLURM_JOB_ID");
-}
-
-std::set<std::string> find_hosts_with_supervisor(NodeTable nodes, const Secret& secret) {
-  std::erase_if(nodes, std::mem_fn(&NodeDescription::is_excluded));
-  std::vector<Address> addresses;
-  for (const NodeDescription& node : nodes) addresses.push_back(node.supervisor);
-  const auto replies = call_servers(addresses, secret, GetSignalCount{}, kSupervisorTimeouts);
-  std::set<std::string> hosts;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (replies[index] || !is_process_gone(replies[index].get_error()))
-      hosts.insert(remove_domain(nodes[index].host_name));
-  }
-  return hosts;
 }
 
 /// Starts a preloaded shell on `nodes`, which the library ends on an unguarded host. Returns the
@@ -62,15 +43,10 @@ Result<std::string> run_probe_step(const std::string& srun, const StepNodes& nod
 
 /// Returns Slurm's names of the job's nodes that have neither a supervisor nor a blocked path.
 Result<std::vector<std::string>> find_unguarded_hosts(const std::string& srun,
-                                                      const StoreAccess& store) {
-  const NodeTable store_nodes = store.get_current_nodes();
-  const std::set<std::string> guarded_hosts = find_hosts_with_supervisor(store_nodes, store.secret);
+                                                      const HostSurvey& survey) {
+  const std::set<std::string>& guarded_hosts = survey.supervised_hosts;
   // A script may have lowered or unset the variable with the job's node count.
-  const auto is_guarded = [&](const NodeDescription& node) {
-    return guarded_hosts.contains(remove_domain(node.host_name));
-  };
-  if (guarded_hosts.size() >= get_initial_node_count() &&
-      std::ranges::all_of(store_nodes, is_guarded)) {
+  if (guarded_hosts.size() >= get_initial_node_count() && guarded_hosts == survey.store_hosts) {
     return std::vector<std::string>();
   }
   ASSIGN_OR_RETURN(std::vector<std::string> names, query_node_names());
@@ -109,11 +85,11 @@ Error make_unguarded_error(const std::string& program, const std::string& hosts)
 }  // namespace
 
 Result<CommandLine> exclude_unguarded_hosts(const std::string& srun, CommandLine arguments,
-                                            const StoreAccess& store) {
+                                            const HostSurvey& survey) {
   if (!is_check_enabled()) return arguments;
   if (uses_other_component(srun, arguments))
     return make_unguarded_error("the step", "another component of the job");
-  ASSIGN_OR_RETURN(std::vector<std::string> hosts, find_unguarded_hosts(srun, store));
+  ASSIGN_OR_RETURN(std::vector<std::string> hosts, find_unguarded_hosts(srun, survey));
   if (hosts.empty()) return arguments;
   CommandLine command;
   std::string requested_list;

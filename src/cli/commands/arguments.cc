@@ -378,19 +378,9 @@ class ArgumentParser {
   }
 
   Result<std::filesystem::path> get_default_state_directory() const {
-    if (!get_value_("MAYFLY_STATE_DIR").empty()) {
-      return parse_variable("MAYFLY_STATE_DIR", parse_directory);
-    }
-    std::string job_id;
-    for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
-      if (job_id.empty()) job_id = get_value_(name);
-    }
-    // A node that was cut off may still have the directory of a requeued job's earlier attempt.
-    const std::string restart_count = get_value_("SLURM_RESTART_COUNT");
-    if (!job_id.empty() && !restart_count.empty()) job_id += "." + restart_count;
-    std::ranges::replace(job_id, '/', '_');
-    // Not below TMPDIR, which can differ between the nodes and the steps of one job.
-    return fmt::format("/tmp/mayfly-{}-{}", ::geteuid(), job_id.empty() ? "default" : job_id);
+    if (get_state_directory_variable(get_value_).empty())
+      return find_default_state_directory(get_value_);
+    return parse_variable(kStateDirectoryVariable, parse_directory);
   }
 
   Status select_launcher() {
@@ -422,6 +412,7 @@ class ArgumentParser {
     const Launcher launcher = arguments_.launch.launcher;
     uint32_t& node_count = get_settings().node_count;
     if (node_count != 0) return {};
+    arguments_.launch.uses_all_job_nodes = true;
     if (launcher == Launcher::kLocal) node_count = kDefaultLocalNodeCount;
     if (launcher != Launcher::kSlurm) return {};
     if (get_value_("SLURM_JOB_NUM_NODES").empty()) {

@@ -20,6 +20,7 @@
 #include "daemon/processes.h"
 #include "daemon/slurm_client.h"
 #include "launcher/launch_monitor.h"
+#include "launcher/lost_hosts.h"
 #include "launcher/mount_paths.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
@@ -179,14 +180,11 @@ class Job {
   void export_variables() const {
     std::vector<std::string> mounts;
     for (const NodeDescription& node : store_.get_local_nodes()) mounts.push_back(node.mount);
-    std::set<std::string> hosts;
-    for (const NodeDescription& node : store_.nodes) {
-      if (!node.is_excluded()) hosts.insert(node.host_name);
-    }
+    const std::set<std::string> hosts = list_host_names(store_.nodes);
     ::setenv("MAYFLY_HOSTS", fmt::format("{}", fmt::join(hosts, ",")).c_str(), 1);
     ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
     ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
-    ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);
+    export_state_directory(arguments_.get_state_directory());
     ::setenv(preload::kCheckedRootVariable, store_.get_nearest_node().mount.c_str(), 1);
     ::setenv(preload::kCheckedJobVariable, find_job_variable().c_str(), 1);
     ::setenv(preload::kLaunchingHostVariable, get_local_host_name().c_str(), 1);

@@ -81,6 +81,22 @@ TEST(ArgumentsTest, StateDirectoryComesFromTheOptionThenTheVariableThenTheJob) {
             fmt::format("/tmp/mayfly-{}-42.2", ::geteuid()));
 }
 
+TEST(ArgumentsTest, StateDirectoryThatWasExportedForAnotherJobIsIgnored) {
+  const auto find_directory = [](const std::string& record, Variables variables) {
+    variables.insert({{"MAYFLY_STATE_DIR", "/variable"}, {"MAYFLY_EXPORTED_FOR", record}});
+    return parse_line("down", variables)->get_state_directory();
+  };
+  const Variables step = {{"SLURM_JOB_ID", "42"}};
+  const Variables script = {{"SLURM_JOB_ID", "42"}, {"ENVIRONMENT", "BATCH"}};
+  const std::string default_directory = fmt::format("/tmp/mayfly-{}-42", ::geteuid());
+  EXPECT_EQ(find_directory("SLURM_JOB_ID=41:/variable", script), default_directory);
+  EXPECT_EQ(find_directory(":/variable", script), default_directory);
+  EXPECT_EQ(find_directory(":/variable", step), "/variable");
+  EXPECT_EQ(find_directory("SLURM_JOB_ID=42:/variable", script), "/variable");
+  EXPECT_EQ(find_directory("SLURM_JOB_ID=41:/other", script), "/variable");
+  EXPECT_EQ(find_directory("SLURM_JOB_ID=41:/variable", {}), "/variable");
+}
+
 TEST(ArgumentsTest, LauncherAndNodeCountFollowTheAllocation) {
   const Variables slurm = {{"SLURM_JOB_ID", "42"}, {"SLURM_JOB_NUM_NODES", "256"}};
   EXPECT_EQ(parse_line("up", slurm)->launch.launcher, Launcher::kSlurm);
