@@ -14,5 +14,9 @@ State: open
   asynchronous read into a mapping of the store can wait for a page lock too, and the kernel accepts it only from the first device. A notification
   also stays if the watchdog is killed with the daemon and a request is still unread.
 - **Test:** `DeathDuringAnInvalidationFailsThePendingReadOfTheReadMount` in `tests/unit/fuse/mount_test.cc`. A detached mount cannot be aborted by root without fusectl either.
-  The open cases have none, since a test would leave processes that cannot be killed.
+  `DaemonExitsIfKilledWithItsWatchdogDuringAnInvalidation` shows the second open case, as an expected failure in a guest with Linux 6.1. On our Linux 7.3
+  the notification waits in `invalidate_inode_pages2_range_killable`, and the test passes. The first case has no test.
 - **Cost:** three threads for those replies. If the watchdog is paused when the daemon dies, calls wait for it instead of failing.
+- **Failed attempts:** none was built for the second case. The blocked `writev` itself keeps the connection's last file open, so only a surviving process can end it, by writing to
+  `/sys/fs/fuse/connections/N/abort`. An abort shortly before `KillWait` ends would close only Slurm's announced kill. But a supervisor cannot tell that from `scancel --signal=TERM`,
+  after which the job goes on, and the abort would end a mount in use. A running daemon reads each request at once, so the kill must come within that latency.

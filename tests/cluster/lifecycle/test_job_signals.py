@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.expected_failures import require_success
 from support.slurm import FREEZER_DIRECTORY
 from support.staging import read_unfinished_cause
 from support.store import wait_for_exit
@@ -132,6 +133,19 @@ def test_sigterm_to_the_daemons_alone_does_not_end_the_job(store, tmp_path):
     job.terminate()
     assert "faults:    none" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
     assert_results(tmp_path / "archive", [""])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="it waits for a minute for a stage-out that cannot run")
+def test_last_daemon_ends_soon_after_sigterm(store, tmp_path):
+    with require_success():
+        job = start_worker(store, tmp_path, "--grace-period", "1s")
+        nodes = store.get_status()["nodes"]
+    pids = [job.pid, nodes[1]["pid"], nodes[2]["pid"]]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        signal_processes(pids, number)
+    signal_processes([node["supervisor_pid"] for node in nodes], signal.SIGTERM)
+    wait_until(lambda: not Path(f"/proc/{nodes[0]['pid']}").exists(), 10)
 
 
 def test_grace_period_limits_the_handlers(store):

@@ -13,6 +13,7 @@ def test_guest_runs_selected_kernel_and_discards_writes(kernel, tmp_path):
     result = run_in_guest(["sh", "-c", script], kernel)
     assert result.returncode == 3
     assert result.stdout.startswith(f"host\n{kernel}.")
+    assert "Show Blocked State" in result.stderr
     assert (tmp_path / "file").read_text() == "host\n"
 
 

@@ -7,7 +7,7 @@ every `close` takes the inode lock, and before 6.16 a writeback works on a copy 
 import pytest
 
 from support.guest import GUEST_TESTS_DIRECTORY, run_in_guest, run_pytest_in_guest
-from support.system import BIN_DIRECTORY
+from support.system import BIN_DIRECTORY, find_bin_directory_with_hooks
 
 GUEST_TIMEOUT_SECONDS = 1200  # A guest takes up to 333 s beside the other tests.
 
@@ -62,6 +62,12 @@ def test_mount_on_an_old_kernel(kernel, tests):
 def test_readahead_without_a_reference_to_its_inode():
     run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_readahead.py", kernel="6.12.57",
                         cpu_count=2, memory_mib=2048)
+
+
+def test_daemon_that_is_killed_with_its_watchdog_is_an_expected_failure():
+    program = find_bin_directory_with_hooks(BIN_DIRECTORY) / "fuse_test"
+    result = run_in_guest([program, "--gtest_filter=MountTest.DaemonExitsIfKilledWithItsWatchdog*"])
+    assert "[  PASSED  ] 1 test" in result.stdout
 
 
 # The daemon is stopped until the mapper has been reaped, as if it had no processor.

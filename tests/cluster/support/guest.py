@@ -87,7 +87,8 @@ def run_in_guest(command, kernel=DEFAULT_KERNEL, cpu_count=4, memory_mib=3072, t
     """Boots a guest, and runs `command` in the repository's root.
 
     A boot that hangs or fails before `command` has started is repeated, with a warning.
-    Returns a CompletedProcess, whose `stdout` includes the standard error.
+    Returns a CompletedProcess, whose `stdout` includes the standard error. After a failure, its
+    `stderr` has the end of the kernel's log, with the stacks of the blocked tasks.
     """
     kernel_directory = prepare_kernel(kernel)
     with tempfile.TemporaryDirectory() as name:
@@ -109,7 +110,8 @@ def run_in_guest(command, kernel=DEFAULT_KERNEL, cpu_count=4, memory_mib=3072, t
         failure = ("the guest stopped before its command had ended" if time.monotonic() < deadline
                    else f"the guest still ran after {timeout_seconds} s")
         assert exit_code, f"{failure}:\n{output}\n{console}"
-        return subprocess.CompletedProcess(command, int(exit_code), output)
+        return subprocess.CompletedProcess(command, int(exit_code), output,
+                                           read_if_present(exchange / "kernel_log"))
 
 
 def run_pytest_in_guest(*arguments, **guest_options):
@@ -118,7 +120,7 @@ def run_pytest_in_guest(*arguments, **guest_options):
     pytest = ["env", "PYTEST_DISABLE_PLUGIN_AUTOLOAD=1", "/usr/bin/python3", "-m", "pytest",
               "-p", "pytest_timeout", "-p", "no:cacheprovider"]
     result = run_in_guest([*pytest, *arguments], **guest_options)
-    print(result.stdout)
+    print(result.stdout, result.stderr)
     assert result.returncode == 0, "pytest failed in the guest; see the captured output"
 
 

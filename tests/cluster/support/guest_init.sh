@@ -42,4 +42,5 @@ ip link set lo up
 # With `panic=-1` and QEMU's `-no-reboot`, the exit of this process ends the guest.
 exec switch_root /guest /bin/sh -c 'cd /run/exchange
   sh command </dev/null >output 2>&1
-  echo $? >exit_code'
+  echo $? >exit_code
+  grep -qx 0 exit_code || { echo w >/proc/sysrq-trigger; dmesg | tail -n 300 >kernel_log; }'

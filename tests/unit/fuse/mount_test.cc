@@ -2,14 +2,19 @@
 
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
+#include <poll.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "base/kernel_version.h"
 #include "frontend/fuse/mount/mount_watchdog.h"
 #include "frontend/fuse/mount/notifier.h"
 #include "runtime/executor/threaded_executor.h"
@@ -40,24 +45,27 @@ class ChildProcess {
   pid_t id_;
 };
 
-/// Serves one file. At its first read, invalidates the page that waits for the reply, and dies.
-void die_during_invalidation(MountDescriptors descriptors, bool is_read_mount) {
-  if (is_read_mount) std::swap(descriptors.main, descriptors.read);
-  static constexpr FileId kFile = {2};
-  fuse_lowlevel_ops callbacks = {};
+constexpr FileId kFile = {2};
+
+MountDescriptors& get_descriptors(fuse_req_t request) {
+  return *static_cast<MountDescriptors*>(::fuse_req_userdata(request));
+}
+
+/// Blocks while a READ has locked the page. Unless `alarm_seconds` is 0, the process dies then.
+void invalidate_first_page(MountDescriptors& mount, unsigned alarm_seconds) {
+  const auto executor = *ThreadedExecutor::create();
+  Notifier notifier(*executor, std::move(mount.main.clone));
+  MAYFLY_CHECK(notifier.start_threads(mount.notifier_pipe));
+  ::alarm(alarm_seconds);
+  std::ignore = executor->run_task(notifier.invalidate_pages({kFile, 0, 1}, 0));
+}
+
+void serve_one_file(MountDescriptors& descriptors, fuse_lowlevel_ops callbacks) {
   callbacks.lookup = [](fuse_req_t request, auto...) {
     fuse_entry_param entry = {.ino = kFile.value, .attr_timeout = 3600};
     entry.attr.st_mode = S_IFREG | S_IRUSR;
     entry.attr.st_size = 1;
     ::fuse_reply_entry(request, &entry);
-  };
-  callbacks.read = [](fuse_req_t request, auto...) {
-    const auto executor = *ThreadedExecutor::create();
-    auto& mount = *static_cast<MountDescriptors*>(::fuse_req_userdata(request));
-    Notifier notifier(*executor, std::move(mount.main.clone));
-    MAYFLY_CHECK(notifier.start_threads(mount.notifier_pipe));
-    ::alarm(1);
-    std::ignore = executor->run_task(notifier.invalidate_pages({kFile, 0, 1}, 0));
   };
   fuse_args arguments = {};
   ::fuse_opt_add_arg(&arguments, "test");
@@ -65,6 +73,48 @@ void die_during_invalidation(MountDescriptors descriptors, bool is_read_mount) {
       ::fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &descriptors);
   ::fuse_session_mount(session, fmt::format("/dev/fd/{}", descriptors.main.device.get()).c_str());
   ::fuse_session_loop(session);
+}
+
+/// At the file's first read, invalidates the page that waits for the reply, and dies.
+void die_during_invalidation(MountDescriptors descriptors, bool is_read_mount) {
+  if (is_read_mount) std::swap(descriptors.main, descriptors.read);
+  fuse_lowlevel_ops callbacks = {};
+  callbacks.read = [](fuse_req_t request, auto...) {
+    invalidate_first_page(get_descriptors(request), /*alarm_seconds=*/1);
+  };
+  serve_one_file(descriptors, callbacks);
+}
+
+/// Leaves the request after the file's OPEN in the kernel's queue, and invalidates its page.
+void invalidate_before_read(MountDescriptors descriptors) {
+  fuse_lowlevel_ops callbacks = {};
+  callbacks.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    MountDescriptors& mount = get_descriptors(request);
+    ::fuse_reply_open(request, info);
+    pollfd device = {mount.main.device.get(), POLLIN};
+    ::poll(&device, 1, -1);
+    invalidate_first_page(mount, /*alarm_seconds=*/0);
+  };
+  serve_one_file(descriptors, callbacks);
+}
+
+bool has_blocked_notification(pid_t process) {
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
+    if (task.path().filename() == std::to_string(process)) continue;  // It sends the replies.
+    long call_number = -1;
+    std::ifstream(task.path() / "syscall") >> call_number;
+    if (call_number == SYS_writev) return true;
+  }
+  return false;
+}
+
+bool poll_until_true(const std::function<bool()>& predicate, Duration timeout) {
+  for (; timeout > 0s; timeout -= 10ms) {
+    if (predicate()) return true;
+    std::this_thread::sleep_for(10ms);
+  }
+  return false;
 }
 
 class MountTest : public testing::Test {
@@ -123,6 +173,34 @@ TEST_F(MountTest, DeathDuringAnInvalidationFailsThePendingReadOfTheReadMount) {
   EXPECT_EQ(::openat(root.get(), "other", O_RDONLY), -1);
 }
 
+TEST_F(MountTest, DaemonExitsIfKilledWithItsWatchdogDuringAnInvalidation) {
+  if (::geteuid() != 0) GTEST_SKIP() << "without fusectl, only root can abort the connection";
+  const auto mount = *Mount::create(directory);
+  pid_t watchdog = 0;
+  std::ifstream("/proc/thread-self/children") >> watchdog;
+  ASSERT_GT(watchdog, 0);
+  const FileDescriptor root(
+      ::open(directory.c_str(), O_PATH));  // Keeps it mounted after the abort.
+  const ChildProcess daemon([&] { invalidate_before_read(mount->take_descriptors()); });
+  mount->close_descriptors();
+  const ChildProcess reader([&] {
+    char byte = 0;
+    std::ignore = ::read(::open((directory / "file").c_str(), O_RDONLY), &byte, 1);
+  });
+  EXPECT_TRUE(poll_until_true([&] { return has_blocked_notification(daemon.get_id()); }, 60s));
+  for (const pid_t process : {watchdog, daemon.get_id()}) ::kill(process, SIGKILL);
+  const bool is_wait_killable = is_kernel_at_least("7.3");
+  const bool has_exited = poll_until_true(
+      [&] { return !has_blocked_notification(daemon.get_id()); }, is_wait_killable ? 60s : 1s);
+  if (is_wait_killable) {
+    EXPECT_TRUE(has_exited);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
+  }
+  ::umount2(directory.c_str(), MNT_FORCE);
+  EXPECT_EQ(::umount2(directory.c_str(), MNT_DETACH), 0);
+}
+
 TEST_F(MountTest, UnmountsABusyMountOfAPausedDaemonAndRestoresTheMode) {
   std::filesystem::create_directory(directory);
   const perms mode = std::filesystem::status(directory).permissions();
@@ -154,9 +232,7 @@ TEST_F(MountTest, KilledProcessGroupLeavesAReusableDirectoryThatRefusesAccess) {
     EXPECT_THAT(get_open_error(), testing::AnyOf(ENOTCONN, ECONNABORTED));
     EXPECT_EQ(::umount2(directory.c_str(), MNT_DETACH), 0);
   }
-  for (int attempt = 0; attempt < 3000 && is_mount_point(directory); ++attempt) {
-    std::this_thread::sleep_for(10ms);
-  }
+  poll_until_true([&] { return !is_mount_point(directory); }, 30s);
   EXPECT_EQ(std::filesystem::status(directory).permissions(), perms::none);
   EXPECT_TRUE(Mount::create(directory));
 }
