@@ -12,4 +12,5 @@ State: fixed
 - **Test:** `test_step_keeps_its_task_count_after_the_loss_of_a_node`, `test_store_starts_on_the_nodes_that_the_job_has_left` and
   `test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node` in `test_slurm_jobs.py`.
 - **Cost:** three calls of Slurm's clients for each bring-up, and for each step after a fault. Supervisors have one more request.
-- **Failed attempts:** none.
+- **Failed attempts:** the lower node count alone passed a test in which no step ran at the node's death. But Slurm 22.05 still listed a failed step 60 s later, also after
+  `scancel`, and its processors blocked the next. So the step also gets `--overlap`.

@@ -23,6 +23,7 @@ struct StepRequest {
   std::optional<uint32_t> task_count;
   bool has_task_density = false;  ///< Such as --ntasks-per-node.
   bool names_nodes = false;
+  bool is_exclusive = !get_variable("SLURM_EXCLUSIVE").empty();
   std::string excluded_list;
 };
 
@@ -38,6 +39,7 @@ StepRequest parse_request(const std::vector<SrunOption>& options) {
     if (option.matches('N', "--nodes")) request.node_count = parse_count(option.value);
     if (option.matches('n', "--ntasks")) request.task_count = parse_count(option.value);
     if (option.matches('x', "--exclude")) request.excluded_list = option.value;
+    request.is_exclusive |= option.name.starts_with("--exclus");
     request.has_task_density |= option.name.starts_with("--ntasks-");
     request.names_nodes |= option.matches('w', "--nodelist") || option.matches('r', "--relative") ||
                            option.matches('F', "--nodefile") || option.name.starts_with("--jobid");
@@ -56,6 +58,8 @@ void resize_step(const StepRequest& request, uint32_t node_count, CommandLine& a
     ::unsetenv(name);
   if (request.task_count || request.has_task_density) return;
   arguments.insert(arguments.end(), {"--ntasks=" + task_count, "--overcommit"});
+  // The step that has lost the node keeps its processors on the others for a minute or more.
+  if (!request.is_exclusive) arguments.emplace_back("--overlap");
   ::dprintf(STDERR_FILENO, "mayfly: srun starts %s tasks on the %u remaining nodes of %u\n",
             task_count.c_str(), node_count, initial_count);
 }

@@ -39,13 +39,17 @@ def list_task_nodes(job, step_name):
     ([], 3), (["--ntasks-per-node=2"], 6), (["--ntasks=5"], 5)], ids=["nodes", "density", "tasks"])
 def test_step_keeps_its_task_count_after_the_loss_of_a_node(start_slurm, job_options, task_count):
     slurm = start_slurm(3)
-    job = submit_command(slurm, f"""{WAIT}
+    job = submit_command(slurm, f"""
+        srun --no-kill sh -c 'echo waiting; [ $SLURMD_NODENAME != node2 ] || sleep 600' ||
+            echo first status $?
         srun {PRINT_TASK} default
-        srun --ntasks-per-node=1 {PRINT_TASK} per_node
-        srun -n2 {PRINT_TASK} counted
-        echo finished""", *job_options)
+        srun --overlap --ntasks-per-node=1 {PRINT_TASK} per_node
+        srun --overlap -n2 {PRINT_TASK} counted
+        echo all steps ended""", "--exclusive", *job_options)
+    job.wait_for_output("waiting", task_count)
     lose_node(slurm, job, "node2")
-    job.wait_for_output("finished")
+    job.wait_for_output("all steps ended")
+    assert "first status 137" in job.read_output()
     assert len(list_task_nodes(job, "default")) == task_count
     assert list_task_nodes(job, "per_node") == ["node0", "node1"]
     assert len(list_task_nodes(job, "counted")) == 2
@@ -58,13 +62,13 @@ def test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node(sta
         srun -N2 -n2 {PRINT_TASK} part
         srun -N3 -n3 {PRINT_TASK} whole
         srun -N1 -n1 -w node1 {PRINT_TASK} named
-        echo finished""", store_options="--log-dir logs")
+        echo all steps ended""", store_options="--log-dir logs")
     job.wait_for_output("waiting")
     processes = slurm.hosts["node1"].find_processes()
     signal_processes([pid for pid in processes if processes[pid] == "mayfly-data"], signal.SIGKILL)
     wait_until(lambda: "has died" in (slurm.shared_directory / "logs/node-1.log").read_text())
     (slurm.shared_directory / "proceed").touch()
-    job.wait_for_output("finished")
+    job.wait_for_output("all steps ended")
     assert len(list_task_nodes(job, "default")) == 3
     assert "node1" not in list_task_nodes(job, "default")
     assert list_task_nodes(job, "part") == ["node0", "node2"]
