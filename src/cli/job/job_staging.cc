@@ -14,9 +14,11 @@
 #include "staging/checkpoint/enclosing_stage_in.h"
 #include "staging/checkpoint/input_history.h"
 #include "staging/checkpoint/linked_inputs.h"
+#include "staging/checkpoint/result_locations.h"
 #include "staging/job/drain_plan.h"
 #include "staging/job/job_client.h"
 #include "staging/job/owner_stage_out.h"
+#include "staging/precopy/earlier_results.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/recovery.h"
 #include "staging/precopy/removal_records.h"
@@ -106,7 +108,6 @@ Result<bool> has_progress(const std::vector<Transfer>& restores, const StageOutP
 Status prepare_carried_lines(const StageOutPlan& plan, const std::vector<Transfer>& restores) {
   const std::string& report_path = plan.report_paths.report;
   const auto checkpoint = std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
-  if (checkpoint == plan.transfers.end()) return remove_carried_lines(report_path);
   ASSIGN_OR_RETURN(const bool is_resumed, has_progress(restores, plan));
   ASSIGN_OR_RETURN(const auto manifest, load_manifest(*checkpoint, plan));
   const AttemptIds ids{plan.drain_id, manifest ? manifest->owner : 0};
@@ -139,6 +140,28 @@ Status prepare_carried_lines(const StageOutPlan& plan, const std::vector<Transfe
       RETURN_IF_ERROR(remove_result_list(get_control_directory(transfer)));
   }
   return reset_carried_lines(report_path, ids);
+}
+
+/// Makes the result list and the carried lines of `plan`, which has a checkpoint, describe what
+/// this attempt inherits.
+Status prepare_earlier_results(StageOutPlan& plan, const std::vector<Transfer>& restores) {
+  Archive& archive = get_posix_archive();
+  const std::string control_directory = get_control_directory(get_first_checkpoint(plan));
+  ASSIGN_OR_RETURN(const auto moved, staging::find_moved_results(archive, control_directory, plan));
+  if (!moved.empty()) RETURN_IF_ERROR(relocate_lines("", control_directory, moved));
+  RETURN_IF_ERROR(prepare_carried_lines(plan, restores));
+  // The earlier reports have added lines.
+  if (!moved.empty())
+    RETURN_IF_ERROR(relocate_lines(plan.report_paths.report, control_directory, moved));
+  RETURN_IF_ERROR(resolve_withheld_results(plan, control_directory, !restores.empty()));
+  if (!restores.empty()) return {};
+  ASSIGN_OR_RETURN(const bool has_results,
+                   staging::abandon_earlier_results(archive, plan, control_directory));
+  for (Transfer& transfer : plan.transfers) {
+    if (has_results && !transfer.is_checkpoint)
+      transfer.removal_directory = staging::get_removal_directory(control_directory);
+  }
+  return {};
 }
 
 std::string get_scheduler_job_id() {
@@ -250,11 +273,9 @@ Status JobStaging::stage_in() {
   ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores_with_retries());
   copied_inputs_ = select_copied_inputs(transfers, plan_);
   if (!restores.empty()) RETURN_IF_ERROR(protect_earlier_results());
-  RETURN_IF_ERROR(prepare_carried_lines(plan_, restores));
-  if (std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint)) {
-    RETURN_IF_ERROR(resolve_withheld_results(
-        plan_, get_control_directory(get_first_checkpoint(plan_)), !restores.empty()));
-  }
+  RETURN_IF_ERROR(std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint)
+                      ? prepare_earlier_results(plan_, restores)
+                      : remove_carried_lines(plan_.report_paths.report));
   RETURN_IF_ERROR(exclude_checkpoint_files(transfers, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
@@ -431,6 +452,9 @@ Status JobStaging::prepare_stage_out() {
     // Without the history, a later attempt with other input refuses to replace these copies.
     std::ignore = staging::write_input_history(
         get_posix_archive(), get_control_directory(get_first_checkpoint(plan_)), copied_inputs_);
+    // A full archive must not prevent the job.
+    std::ignore = staging::write_result_locations(
+        get_posix_archive(), get_control_directory(get_first_checkpoint(plan_)), plan_);
   }
   drain_monitor_.emplace(drain_);
   return {};

@@ -113,7 +113,8 @@ Result<AppendRange> submit_range(MetadataOperation operation, const ReserveAppen
 }
 
 void record_append(Inode& inode, uint64_t offset) {
-  if (offset == 0 && inode.generation == 0) inode.origin = FileOrigin::kAppended;
+  if (offset == 0 && inode.generation == 0 && inode.origin != FileOrigin::kTruncated)
+    inode.origin = FileOrigin::kAppended;
   if (inode.origin == FileOrigin::kTruncated && inode.emptied_generation == 0)
     inode.origin = FileOrigin::kExtended;
 }

@@ -6,7 +6,6 @@
 
 #include "base/planted_bug.h"
 #include "base/task_group.h"
-#include "staging/precopy/earlier_results.h"
 #include "staging/precopy/removal_records.h"
 
 namespace mayfly::staging {
@@ -446,7 +445,7 @@ Task<Status> CheckpointDrain::commit_snapshot(const Attempt& attempt, Checkpoint
 /// The new names of renamed results are saved by now. This precedes the manifest, so that no commit
 /// lacks a removal.
 Task<Status> CheckpointDrain::commit_removals(const Attempt& attempt, uint64_t cut_serial) {
-  if (!may_have_earlier_results(context_.plan)) co_return {};
+  if (results_.empty()) co_return {};
   const auto first = std::ranges::find_if(context_.plan.transfers, &Transfer::is_checkpoint);
   if (first->store_path != checkpoint_.store_path) co_return {};
   CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());

@@ -471,14 +471,19 @@ class FinalStageOut {
 
   /// The result does not refer to this object.
   LineSource get_report_lines() const {
-    std::vector<std::shared_ptr<const RecordSpool>> spools;
+    std::vector<std::pair<std::shared_ptr<const RecordSpool>, std::string>> spools;
     spools.reserve(states_.size());
-    for (const TransferState& state : states_) spools.push_back(state.ledger.get_records());
+    for (const TransferState& state : states_)
+      spools.emplace_back(state.ledger.get_records(), state.transfer.store_path);
     const ReportLine unfinished_line =
         make_unfinished_job_line(plan_.transfers.front().archive_directory, plan_.unfinished_cause);
     return [=, is_finished = plan_.unfinished_cause.empty()](const LineHandler& on_line) -> Status {
       if (!is_finished) on_line(unfinished_line);
-      for (const auto& spool : spools) RETURN_IF_ERROR(spool->read_lines(on_line));
+      for (const auto& [spool, store_path] : spools) {
+        RETURN_IF_ERROR(spool->read_lines([&, &store_path = store_path](const ReportLine& line) {
+          on_line({line.archive_directory, line.record, "", store_path});
+        }));
+      }
       return {};
     };
   }
@@ -546,7 +551,7 @@ class FinalStageOut {
             return read_with_carried_lines(paths.report, control_directory, lines,
                                            [&](const ReportLine& line) {
                                              ++step_count;
-                                             on_line(line);
+                                             on_line({line.archive_directory, line.record});
                                            });
           }));
           return has_succeeded ? remove_carried_lines(paths.report) : Status();

@@ -2,6 +2,8 @@
 
 #include "staging/archive/archive_files.h"
 #include "staging/precopy/precopy_recovery.h"
+#include "staging/precopy/removal_records.h"
+#include "staging/precopy/restored_files.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly::staging {
@@ -14,6 +16,24 @@ bool lacks_earlier_bytes(const Attributes& source, const ArchiveAttributes& earl
       (earlier.size == source.size && earlier.preserved.mtime_ns == source.mtime_ns))
     return false;
   return earlier.size > (source.origin == FileOrigin::kUntruncated ? source.size : 0);
+}
+
+/// Returns whether the job has replaced the result at `path` by a rename, or an attempt has removed
+/// that version of it, so that no file of the job can continue it.
+Task<Result<bool>> is_result_discarded(const WorkerContext& context, const Attempt& attempt,
+                                       std::string path, ArchiveAttributes version) {
+  const Transfer& transfer = attempt.get_job().transfer;
+  CO_ASSIGN_OR_RETURN(const bool was_replaced,
+                      co_await was_result_replaced(context.environment, transfer, path));
+  if (was_replaced || transfer.removal_directory.empty()) co_return was_replaced;
+  const std::string store_path =
+      join_path(transfer.store_path, strip_directory(path, transfer.archive_directory));
+  CO_ASSIGN_OR_RETURN(const RemovalState state,
+                      co_await attempt.call_archive([&](Archive& archive) {
+                        return RemovalRecords(archive, transfer.removal_directory)
+                            .read_state(store_path, path, version);
+                      }));
+  co_return state == RemovalState::kCommitted;
 }
 
 }  // namespace
@@ -44,6 +64,9 @@ Task<Status> check_continuation(const WorkerContext& context, const Attempt& att
                            earlier_path);
     }
     if (!lacks_earlier_bytes(source, *earlier)) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_discarded,
+                        co_await is_result_discarded(context, attempt, path, *earlier));
+    if (is_discarded) continue;
     co_return make_error(kFileNotClosed,
                          "the resumed job has continued the file without the earlier attempt's "
                          "bytes, which are in {:?}",

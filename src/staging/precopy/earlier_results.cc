@@ -34,6 +34,70 @@ bool is_checkpoint_file(const StageOutPlan& plan, const std::string& path) {
   });
 }
 
+std::string get_directory_note_path(const std::string& control_directory,
+                                    const Transfer& stage_out) {
+  return fmt::format("{}/directory-{:016x}", control_directory, hash_name(stage_out.store_path));
+}
+
+/// The lines of a result list that belong to one stage-out.
+class StageOutLines {
+ public:
+  StageOutLines(const StageOutPlan& plan, const Transfer& stage_out, std::string control_directory)
+      : plan_(plan), stage_out_(stage_out), control_directory_(std::move(control_directory)) {}
+
+  /// Stops at the first error of `visit`.
+  Status visit_lines(absl::FunctionRef<Status(const ReportLine&)> visit) {
+    Status status;
+    RETURN_IF_ERROR(read_result_list(control_directory_, [&](const ReportLine& line) {
+      if (status && is_own_line(line)) status = visit(line);
+    }));
+    return status;
+  }
+
+  /// Returns the store directory to which the paths of the lines are relative. It calls `visit` for
+  /// each line.
+  Result<std::string> find_store_directory(Archive& archive,
+                                           absl::FunctionRef<void(const ReportLine&)> visit) {
+    const std::string& path = stage_out_.store_path;
+    bool has_own_name = false;
+    bool has_other_name = false;
+    RETURN_IF_ERROR(visit_lines([&](const ReportLine& line) {
+      visit(line);
+      const std::string name = find_unpublished_path(line.record.path).value_or(line.record.path);
+      (name == get_last_component(path) ? has_own_name : has_other_name) = true;
+      return Status();
+    }));
+    if (!has_own_name || has_other_name) return path;
+    ASSIGN_OR_RETURN(const auto note,
+                     find_entry(archive, get_directory_note_path(control_directory_, stage_out_)));
+    return note ? path : get_parent_path(path);
+  }
+
+ private:
+  /// Several stage-outs may share an archive directory, and a store path may differ between
+  /// attempts.
+  bool is_own_line(const ReportLine& line) {
+    const auto [found, is_new] =
+        own_sources_.try_emplace({line.archive_directory, line.store_path});
+    if (!is_new) return found->second;
+    const auto has_directory = [&](const Transfer& transfer) {
+      return find_relative_path(line.archive_directory, transfer.archive_directory) == "";
+    };
+    const auto is_other_source = [&](const Transfer& other) {
+      return !other.is_checkpoint && other.store_path != stage_out_.store_path &&
+             other.store_path == line.store_path && has_directory(other);
+    };
+    return found->second =
+               has_directory(stage_out_) && std::ranges::none_of(plan_.transfers, is_other_source);
+  }
+
+  const StageOutPlan& plan_;
+  const Transfer& stage_out_;
+  const std::string control_directory_;
+  /// By the archive directory and the store path of a line.
+  std::map<std::pair<std::string, std::string>, bool> own_sources_;
+};
+
 /// Collects the `EarlierResults` of one stage-out.
 class IndexBuilder {
  public:
@@ -45,14 +109,12 @@ class IndexBuilder {
     const std::string& control_directory = checkpoint.precopy_directory;
     results_ = {stage_out_.store_path, stage_out_.archive_directory, stage_out_.mount,
                 get_removal_directory(control_directory), checkpoint.store_path};
-    RETURN_IF_ERROR(read_result_list(control_directory, [&](const ReportLine& line) {
-      ++checksum_counts_[line.record.checksum];
-    }));
-    Status status;
-    RETURN_IF_ERROR(read_result_list(control_directory, [&](const ReportLine& line) {
-      if (status) status = add_line(line);
-    }));
-    RETURN_IF_ERROR(status);
+    StageOutLines lines(plan_, stage_out_, control_directory);
+    ASSIGN_OR_RETURN(results_.store_path,
+                     lines.find_store_directory(archive_, [&](const ReportLine& line) {
+                       ++checksum_counts_[line.record.checksum];
+                     }));
+    RETURN_IF_ERROR(lines.visit_lines([this](const ReportLine& line) { return add_line(line); }));
     results_.keys.insert(results_.keys.end(), directory_keys_.begin(), directory_keys_.end());
     std::ranges::sort(results_.keys);
     for (const auto& [version, keys] : keys_by_version_) {
@@ -68,11 +130,10 @@ class IndexBuilder {
   Status add_line(const ReportLine& line) {
     const std::optional<std::string> withheld_path = find_withheld_path(stage_out_, line);
     if (line.record.type != EntryType::kRegular || is_unsaved_result(line) ||
-        (!withheld_path && find_unpublished_path(line.record.path)) ||
-        !is_own_directory(line.archive_directory))
+        (!withheld_path && find_unpublished_path(line.record.path)))
       return {};
     const std::string relative_path = withheld_path.value_or(line.record.path);
-    const std::string path = join_path(stage_out_.store_path, relative_path);
+    const std::string path = join_path(results_.store_path, relative_path);
     if (stage_out_.filter.excludes_file(relative_path) || is_checkpoint_file(plan_, path))
       return {};
     if (withheld_path) {
@@ -99,12 +160,6 @@ class IndexBuilder {
     }
   }
 
-  bool is_own_directory(const std::string& directory) {
-    const auto [found, is_new] = own_directories_.try_emplace(directory);
-    if (is_new) found->second = find_relative_path(directory, stage_out_.archive_directory) == "";
-    return found->second;
-  }
-
   Result<bool> was_removed(const std::string& path) const {
     if (!removals_.has_record_of_path(path)) return false;
     ASSIGN_OR_RETURN(const auto version, find_entry(archive_, results_.get_archive_path(path)));
@@ -121,7 +176,6 @@ class IndexBuilder {
   absl::flat_hash_map<uint64_t, uint32_t> checksum_counts_;
   /// By checksum and mtime.
   std::map<std::pair<uint64_t, int64_t>, std::vector<uint64_t>> keys_by_version_;
-  std::map<std::string, bool> own_directories_;  ///< By the spelling of a report line.
 };
 
 Task<Status> write_and_link(FileSystem& file_system, FileHandle handle, std::string bytes) {
@@ -217,6 +271,38 @@ bool may_have_earlier_results(const StageOutPlan& plan) {
   return std::ranges::any_of(plan.transfers, [](const Transfer& transfer) {
     return !transfer.replaced_directory.empty();
   });
+}
+
+Status record_directory_stage_out(Archive& archive, const StageOutPlan& plan,
+                                  const Transfer& stage_out) {
+  const std::string& control_directory =
+      std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint)->precopy_directory;
+  RETURN_IF_ERROR(ignore_error(
+      write_text(archive, get_directory_note_path(control_directory, stage_out), 0, "\n"), EEXIST));
+  return archive.sync_directory(control_directory, {});
+}
+
+Result<bool> abandon_earlier_results(Archive& archive, const StageOutPlan& plan,
+                                     const std::string& control_directory) {
+  if (!has_result_list(control_directory)) return false;
+  RemovalRecords removals(archive, get_removal_directory(control_directory));
+  RETURN_IF_ERROR(removals.load_records());
+  bool has_results = false;
+  for (const Transfer& stage_out : plan.transfers) {
+    if (stage_out.is_checkpoint) continue;
+    StageOutLines lines(plan, stage_out, control_directory);
+    ASSIGN_OR_RETURN(const std::string directory,
+                     lines.find_store_directory(archive, [](const ReportLine&) {}));
+    RETURN_IF_ERROR(lines.visit_lines([&](const ReportLine& line) -> Status {
+      ASSIGN_OR_RETURN(const auto version, find_entry(archive, get_file_path(line)));
+      if (!version) return {};
+      has_results = true;
+      return removals.add_committed_record(join_path(directory, line.record.path),
+                                           get_identity(*version));
+    }));
+  }
+  if (has_results) RETURN_IF_ERROR(removals.sync_records());
+  return has_results;
 }
 
 Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan) {

@@ -15,7 +15,7 @@ struct EarlierResults {
     std::string copy_path;  ///< In the archive.
   };
 
-  std::string store_path;
+  std::string store_path;  ///< For the stage-out of one file, that of its parent.
   std::string archive_directory;
   std::optional<ArchiveMount> mount;
   std::string removal_directory;  ///< See staging/precopy/removal_records.h.
@@ -51,6 +51,16 @@ using ResultIndex = std::vector<EarlierResults>;
 
 /// Returns whether `plan` belongs to a resumed job with a stage-out.
 bool may_have_earlier_results(const StageOutPlan& plan);
+
+/// Notes that the directory of `stage_out` has an entry with its own name, so that a later attempt
+/// does not take that for the result of a stage-out of one file. It blocks.
+Status record_directory_stage_out(Archive& archive, const StageOutPlan& plan,
+                                  const Transfer& stage_out);
+
+/// Begins an attempt of `plan` that restores nothing: keeps later ones from restoring the results
+/// that precede it. Returns whether there are any. It blocks.
+Result<bool> abandon_earlier_results(Archive& archive, const StageOutPlan& plan,
+                                     const std::string& control_directory);
 
 /// Reads the result list of such a `plan`, and omits the stage-outs without results. It blocks.
 Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan);

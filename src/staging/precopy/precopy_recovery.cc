@@ -218,7 +218,7 @@ class PrecopyRecovery {
     }
     const auto run_operation = [&](Archive&, size_t index) {
       // A hidden directory that was merged into an existing one goes with its parent's entries.
-      return ignore_error(function(*list[index]), ENOENT);
+      return ignore_error(ignore_error(function(*list[index]), ENOENT), ENOTDIR);
     };
     return run_archive_step(archive_, {list.size(), run_operation}, options_);
   }
@@ -296,7 +296,8 @@ class PrecopyRecovery {
     ASSIGN_OR_RETURN(std::vector<DirectoryRecord> records,
                      read_directory_records(archive_, directory_));
     std::erase_if(records, [this](const DirectoryRecord& record) {
-      return !record.name.empty() && is_taken_over(record) && !has_precopies_below(record.location);
+      return !record.name.empty() && is_taken_over(record) &&
+             !may_have_precopies_below(record.location);
     });
     // Parents come first, and then the newest of several directories with one name.
     std::ranges::sort(records, {}, [](const DirectoryRecord& record) {
@@ -343,12 +344,76 @@ class PrecopyRecovery {
     return kept.has_value();
   }
 
+  /// Returns the state of the earlier result that has `path`, if its type matches `is_directory`.
+  Result<RemovalState> read_removal_state(const std::string& path, bool is_directory) const {
+    RemovalState state = RemovalState::kNone;
+    if (checkpoint_links_.empty() || path == archive_directory_) return state;
+    ASSIGN_OR_RETURN(const auto existing, find_entry(archive_, path));
+    if (!existing || (existing->type == EntryType::kDirectory) != is_directory) return state;
+    for (const ControlLink& link : checkpoint_links_) {
+      if (!link.found_target) continue;
+      const RemovalRecords records(archive_, get_removal_directory(*link.found_target));
+      ASSIGN_OR_RETURN(const RemovalState link_state,
+                       records.read_state(get_store_path(path), path, *existing));
+      state = std::max(state, link_state);
+    }
+    return state;
+  }
+
+  std::string get_store_path(const std::string& path) const {
+    return join_path(store_path_, strip_directory(path, archive_directory_));
+  }
+
+  std::string get_own_replaced_directory() const {
+    std::string label = get_hidden_name_prefix(directory_).substr(1);
+    label.pop_back();
+    return get_replaced_directory(archive_directory_, label);
+  }
+
+  Status displace_result(const std::string& path) const {
+    return displace_removed_result(archive_, archive_directory_, path,
+                                   get_own_replaced_directory());
+  }
+
+  /// As `has_precopies_below`, but ignores the precopies that a directory which is still at its
+  /// hidden `journal_path` is known to lack.
+  bool may_have_precopies_below(const std::string& journal_path) {
+    if (!has_precopies_below(journal_path)) return false;
+    const auto is_missing = [this](const std::string& path) {
+      return archive_.get_attributes(join_path(get_parent_path(directory_), path)).get_code() ==
+             ENOENT;
+    };
+    if (is_missing(journal_path)) return true;
+    for (auto used = used_locations_.lower_bound(journal_path);
+         used != used_locations_.end() && used->first.starts_with(journal_path); ++used) {
+      if (!is_missing(join_path(used->first, make_hidden_name(directory_, used->second))))
+        return true;
+    }
+    return false;
+  }
+
   bool has_precopies_below(const std::string& journal_path) {
     if (used_locations_.empty()) {
-      for (const PrecopyRecord& record : records_) used_locations_.insert(record.location);
+      for (const PrecopyRecord& record : records_)
+        used_locations_.emplace(record.location, record.id);
     }
     const auto found = used_locations_.lower_bound(journal_path);
-    return found != used_locations_.end() && found->starts_with(journal_path);
+    return found != used_locations_.end() && found->first.starts_with(journal_path);
+  }
+
+  /// Makes the `existing` directory of `location` writable, and notes the mode that it needs later.
+  void prepare_mode(const std::string& journal_path, const DirectoryRecord& record,
+                    const std::optional<ArchiveAttributes>& existing, Location& location) {
+    if ((record.mode & S_IRWXU) != S_IRWXU) location.provisional_mode = record.mode;
+    const auto original = std::ranges::find(original_modes_, journal_path, &ModeRecord::location);
+    if (original != original_modes_.end()) location.original_mode = original->mode;
+    // A final stage-out may have published the directory with precopies that a restart needs.
+    if (existing && location.status && (existing->preserved.mode & S_IRWXU) != S_IRWXU) {
+      const uint32_t mode = existing->preserved.mode;
+      // A full archive must not prevent the publication, which needs no space.
+      std::ignore = write_mode_record(archive_, directory_, {journal_path, mode});
+      if (archive_.set_mode(location.final_path, mode | S_IRWXU)) location.original_mode = mode;
+    }
   }
 
   /// Leaves `location.current_path` empty if the directory no longer exists.
@@ -361,8 +426,11 @@ class PrecopyRecovery {
     location.status = parent.status;
     ASSIGN_OR_RETURN(auto hidden, find_entry(archive_, hidden_path));
     // The directory was deleted, or renamed just before the kill.
-    ASSIGN_OR_RETURN(const bool is_replaced,
+    ASSIGN_OR_RETURN(bool is_replaced,
                      is_replaced_by_file(parent, journal_path, record, hidden.has_value()));
+    ASSIGN_OR_RETURN(const RemovalState file_removal,
+                     read_removal_state(location.final_path, /*is_directory=*/false));
+    is_replaced |= file_removal == RemovalState::kPending;
     ASSIGN_OR_RETURN(
         const bool is_incomplete,
         is_directory_incomplete(journal_path, location.final_path, hidden.has_value()));
@@ -385,6 +453,8 @@ class PrecopyRecovery {
       }
       hidden.reset();
     }
+    if (hidden && file_removal == RemovalState::kCommitted)
+      RETURN_IF_ERROR(displace_result(location.final_path));
     // A directory that may follow the last commit is merged with its predecessor, which that needs.
     if (record.store_directory != 0 && completed_locations_.contains(journal_path) &&
         record.pass <= first_committed_pass_ && location.final_path != archive_directory_) {
@@ -399,17 +469,7 @@ class PrecopyRecovery {
     if (hidden || (existing && existing->type == EntryType::kDirectory)) {
       directory_paths_.insert(location.final_path);
     }
-    if (!is_root && (record.mode & S_IRWXU) != S_IRWXU) location.provisional_mode = record.mode;
-    const auto original = std::ranges::find(original_modes_, journal_path, &ModeRecord::location);
-    if (original != original_modes_.end()) location.original_mode = original->mode;
-    // A final stage-out may have published the directory with precopies that a restart needs.
-    if (existing && location.status && !is_root &&
-        (existing->preserved.mode & S_IRWXU) != S_IRWXU) {
-      const uint32_t mode = existing->preserved.mode;
-      // A full archive must not prevent the publication, which needs no space.
-      std::ignore = write_mode_record(archive_, directory_, {journal_path, mode});
-      if (archive_.set_mode(location.final_path, mode | S_IRWXU)) location.original_mode = mode;
-    }
+    if (!is_root) prepare_mode(journal_path, record, existing, location);
     if (!hidden) {
       if (existing && location.status) location.current_path = location.final_path;
       return {};
@@ -641,8 +701,7 @@ class PrecopyRecovery {
     for (const ControlLink& link : checkpoint_links_) {
       if (!link.found_target) continue;
       const RemovalRecords records(archive_, get_removal_directory(*link.found_target));
-      RETURN_IF_ERROR(records.erase_record(
-          join_path(store_path_, strip_directory(path, archive_directory_)), version));
+      RETURN_IF_ERROR(records.erase_record(get_store_path(path), version));
     }
     return {};
   }
@@ -652,18 +711,28 @@ class PrecopyRecovery {
                         const std::string& path, const std::optional<ArchiveAttributes>& existing,
                         std::string& warning) const {
     if (record.keeps_replaced_file || (existing && is_later_file(record, *existing))) {
-      std::string label = get_hidden_name_prefix(directory_).substr(1);
-      label.pop_back();
       ASSIGN_OR_RETURN(
-          warning,
-          keep_replaced_result(
-              archive_, archive_directory_, path, get_replaced_directory(archive_directory_, label),
-              record.keeps_replaced_file ? kAppendedResultWarning : kLaterFileWarning));
+          warning, keep_replaced_result(
+                       archive_, archive_directory_, path, get_own_replaced_directory(),
+                       record.keeps_replaced_file ? kAppendedResultWarning : kLaterFileWarning));
     }
     RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
     ASSIGN_OR_RETURN(const ArchiveAttributes published, archive_.get_attributes(path));
     published_paths_.add_path(get_resolved_path(path), published);
     return {};
+  }
+
+  /// Resets `existing` if it is the directory `path`, and its removal is committed.
+  Result<RemovalState> displace_removed_directory(
+      const std::string& path, std::optional<ArchiveAttributes>& existing) const {
+    if (!existing || existing->type != EntryType::kDirectory ||
+        claimed_paths_.contains(hash_path(path)))
+      return RemovalState::kNone;
+    ASSIGN_OR_RETURN(const RemovalState removal, read_removal_state(path, /*is_directory=*/true));
+    if (removal != RemovalState::kCommitted) return removal;
+    RETURN_IF_ERROR(displace_result(path));
+    existing.reset();
+    return removal;
   }
 
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
@@ -718,12 +787,14 @@ class PrecopyRecovery {
       return Outcome::kMissing;
     }
     if (existing) RETURN_IF_ERROR(check_collision(precopy_path, path, *existing));
+    ASSIGN_OR_RETURN(const RemovalState removal, displace_removed_directory(path, existing));
     if (claimed_paths_.contains(hash_path(path)) ||
         (existing && is_superseded(record, *existing))) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
       return Outcome::kSuperseded;
     }
-    if (existing && existing->type == EntryType::kDirectory && is_restored(path)) {
+    if (existing && existing->type == EntryType::kDirectory &&
+        (is_restored(path) || removal == RemovalState::kPending)) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a directory has its name"));
       return Outcome::kSuperseded;
     }
@@ -855,7 +926,8 @@ class PrecopyRecovery {
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
   std::set<std::string> committed_locations_;  ///< Those that precede the last commit.
   std::map<std::string, uint64_t> completed_directories_;  ///< The newest inode of each final path.
-  std::set<std::string> used_locations_;    ///< Those of `records_`, once they are needed.
+  /// The locations and ids of `records_`, once they are needed.
+  std::multimap<std::string, uint64_t> used_locations_;
   std::set<std::string> kept_directories_;  ///< The paths of those that are set aside.
   std::set<std::string> directory_paths_;   ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.

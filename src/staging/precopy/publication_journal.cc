@@ -73,24 +73,6 @@ Result<std::vector<std::string>> list_publication_journals(Archive& archive,
   return paths;
 }
 
-Status read_journal(Archive& archive, const std::string& journal_path,
-                    const std::string& archive_directory, PathSet& known_paths,
-                    const LineHandler& on_line) {
-  return read_lines(archive, journal_path, [&](std::string_view text) -> Status {
-    // After a power failure, an append that was not synced can have zeros in place of some pages.
-    if (text.find('\0') != std::string_view::npos) return {};
-    ASSIGN_OR_RETURN(const Publication publication, parse_publication(text));
-    const std::string path = join_path(archive_directory, publication.record.path);
-    if (known_paths.contains_path(path)) return {};
-    ASSIGN_OR_RETURN(const bool is_listed, is_current(archive, path, publication));
-    if (!is_listed) return {};
-    const ReportLine line{archive_directory, publication.record};
-    known_paths.add_path(line);
-    on_line(line);
-    return {};
-  });
-}
-
 }  // namespace
 
 void add_publication_scopes(Transfer& transfer, const StageOutPlan& plan) {
@@ -139,17 +121,40 @@ bool has_publication_journals(Archive& archive, const std::vector<PublicationSou
   });
 }
 
+Status visit_publications(Archive& archive, const PublicationSource& source,
+                          absl::FunctionRef<Status(const Publication&)> visit) {
+  ASSIGN_OR_RETURN(const auto journal_paths, list_publication_journals(archive, source));
+  for (const std::string& path : journal_paths) {
+    RETURN_IF_ERROR(read_lines(archive, path, [&](std::string_view text) -> Status {
+      // After a power failure, an append that was not synced can have zeros in place of some pages.
+      if (text.find('\0') != std::string_view::npos) return {};
+      ASSIGN_OR_RETURN(const Publication publication, parse_publication(text));
+      return visit(publication);
+    }));
+  }
+  return {};
+}
+
 Status read_published_lines(Archive& archive, const std::vector<PublicationSource>& sources,
                             const LineSource& known_lines, const LineHandler& on_line) {
   std::optional<PathSet> known_paths;
   for (const PublicationSource& source : sources) {
-    ASSIGN_OR_RETURN(const auto journal_paths, list_publication_journals(archive, source));
-    if (!journal_paths.empty() && !known_paths) {
-      known_paths.emplace();
-      RETURN_IF_ERROR(known_lines([&](const ReportLine& line) { known_paths->add_path(line); }));
-    }
-    for (const std::string& path : journal_paths)
-      RETURN_IF_ERROR(read_journal(archive, path, source.archive_directory, *known_paths, on_line));
+    RETURN_IF_ERROR(
+        visit_publications(archive, source, [&](const Publication& publication) -> Status {
+          if (!known_paths) {
+            known_paths.emplace();
+            RETURN_IF_ERROR(
+                known_lines([&](const ReportLine& line) { known_paths->add_path(line); }));
+          }
+          const std::string path = join_path(source.archive_directory, publication.record.path);
+          if (known_paths->contains_path(path)) return {};
+          ASSIGN_OR_RETURN(const bool is_listed, is_current(archive, path, publication));
+          if (!is_listed) return {};
+          const ReportLine line{source.archive_directory, publication.record};
+          known_paths->add_path(line);
+          on_line(line);
+          return {};
+        }));
   }
   return {};
 }

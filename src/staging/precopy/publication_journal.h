@@ -5,6 +5,8 @@
 // what such a command publishes, in the precopy directory of the job's stage-out to that directory.
 // The report of the final stage-out or of a recovery lists those files that are still unchanged.
 
+#include <absl/functional/function_ref.h>
+
 #include "staging/precopy/precopy_journal.h"
 #include "staging/report/report_writer.h"
 
@@ -42,6 +44,11 @@ struct PublicationSource {
 
 /// Returns false only if it is known that `sources` have no journal. It blocks.
 bool has_publication_journals(Archive& archive, const std::vector<PublicationSource>& sources);
+
+/// Calls `visit` for each record of `source`, with a path that is relative to its archive
+/// directory. It blocks.
+Status visit_publications(Archive& archive, const PublicationSource& source,
+                          absl::FunctionRef<Status(const Publication&)> visit);
 
 /// Passes on a line for each recorded file that the archive still has, unless `known_lines` has its
 /// path. It blocks.

@@ -317,7 +317,7 @@ class Recovery {
       if (!link.found_target) continue;
       const Status status = update_result_list(*link.found_target, [&](const LineHandler& on_line) {
         for (const FileRecord& record : records)
-          on_line({stage_out.get_archive_directory(), record});
+          on_line({stage_out.get_archive_directory(), record, "", stage_out.job.store_path});
         return Status();
       });
       // A full archive must not prevent the publication, which needs no space.

@@ -6,6 +6,7 @@
 #include "fs/api/file_origin.h"
 #include "fs/api/forwarding_file_system.h"
 #include "metadata/protocol/import_messages.h"
+#include "staging/precopy/restored_files.h"
 #include "staging/report/carried_report.h"
 #include "staging/report/withheld_results.h"
 #include "staging/transfer/paths.h"
@@ -94,14 +95,9 @@ class RecreationWatcher final : public ForwardingFileSystem {
 
   /// It restores no earlier directory.
   Task<bool> has_directory(std::string path, FileId expected) {
-    FileId directory = kRootDirectory;
-    for (const std::string& name : split_path(path)) {
-      const Result<Attributes> entry =
-          co_await environment_.file_system.look_up_for_opening(directory, name);
-      if (!entry) co_return false;
-      directory = entry->id;
-    }
-    co_return directory == expected;
+    const Result<Attributes> entry =
+        co_await look_up_store_path(environment_.file_system, std::move(path));
+    co_return entry && entry->id == expected;
   }
 
   Task<Result<OpenedFile>> open_and_record(EntryName name, Task<Result<OpenedFile>> open) {

@@ -6,6 +6,7 @@
 
 #include "staging/archive/archive_files.h"
 #include "staging/archive/temporary_name.h"
+#include "staging/precopy/hidden_names.h"
 #include "staging/transfer/paths.h"
 
 namespace mayfly::staging {
@@ -48,6 +49,57 @@ Status RemovalRecords::add_record(std::string_view path, FileIdentity version,
   RETURN_IF_ERROR((*file)->write_bytes(0, std::as_bytes(std::span(line))));
   RETURN_IF_ERROR((*file)->sync_data());
   return (*file)->close_file();
+}
+
+Status RemovalRecords::add_committed_record(std::string_view path, FileIdentity version) const {
+  const std::string record_path = join_path(directory_, get_record_name(path, version));
+  auto file = archive_.create_file(record_path, S_IRUSR | S_IWUSR);
+  if (file.get_code() == ENOENT) {
+    RETURN_IF_ERROR(archive_.make_directory(directory_, S_IRWXU));
+    file = archive_.create_file(record_path, S_IRUSR | S_IWUSR);
+  }
+  return file ? (*file)->close_file() : ignore_error(file.get_error(), EEXIST);
+}
+
+Status RemovalRecords::sync_records() const {
+  RETURN_IF_ERROR(archive_.sync_directory(directory_, {}));
+  return archive_.sync_directory(get_parent_path(directory_), {});
+}
+
+Status RemovalRecords::add_directory_state(const std::string& path, const std::string& archive_path,
+                                           std::optional<RemovalState>& state) const {
+  return visit_entries(archive_, archive_path, [&](const ListedEntry& entry) -> Status {
+    if (state == RemovalState::kNone || is_hidden_name(entry.name)) return {};
+    const std::string child_path = join_path(path, entry.name);
+    const std::string child_archive_path = join_path(archive_path, entry.name);
+    ASSIGN_OR_RETURN(const ArchiveAttributes child, archive_.get_attributes(child_archive_path));
+    if (child.type == EntryType::kDirectory)
+      return add_directory_state(child_path, child_archive_path, state);
+    if (child.type == EntryType::kSymlink) return {};
+    ASSIGN_OR_RETURN(const RemovalState child_state,
+                     read_state(child_path, child_archive_path, child));
+    state = std::min(state.value_or(child_state), child_state);
+    return {};
+  });
+}
+
+Result<RemovalState> RemovalRecords::read_state(const std::string& path,
+                                                const std::string& archive_path,
+                                                const ArchiveAttributes& attributes) const {
+  if (attributes.type == EntryType::kDirectory) {
+    std::optional<RemovalState> state;
+    RETURN_IF_ERROR(add_directory_state(path, archive_path, state));
+    return state.value_or(RemovalState::kNone);
+  }
+  const std::string name = get_record_name(path, get_identity(attributes));
+  ASSIGN_OR_RETURN(const auto record, find_entry(archive_, join_path(directory_, name)));
+  if (record) return RemovalState::kCommitted;
+  const Result<uint64_t> serial = read_serial(name);
+  if (serial.get_code() == ENOENT) return RemovalState::kNone;
+  RETURN_IF_ERROR(serial);
+  const Result<uint64_t> cut_serial = read_serial(kCommitFileName);
+  if (cut_serial.get_code() != ENOENT) RETURN_IF_ERROR(cut_serial);
+  return cut_serial && *serial < *cut_serial ? RemovalState::kCommitted : RemovalState::kPending;
 }
 
 Status RemovalRecords::erase_record(std::string_view path, FileIdentity version) const {

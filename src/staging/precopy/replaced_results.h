@@ -28,4 +28,17 @@ Result<std::string> keep_replaced_result(Archive& archive, const std::string& ar
                                          const std::string& replaced_directory,
                                          std::string_view cause);
 
+/// Moves the file or directory `path`, whose removal is committed, beside `replaced_directory`, so
+/// that an entry of the other type can get its name. It blocks.
+Status displace_removed_result(Archive& archive, const std::string& archive_directory,
+                               const std::string& path, const std::string& replaced_directory);
+
+/// Calls the above if the entry `path` of the stage-out `transfer` is such a result, and is a
+/// directory unless `needs_directory`. Returns whether it was. It blocks.
+Result<bool> displace_if_removed(Archive& archive, const Transfer& transfer,
+                                 const std::string& path, bool needs_directory);
+
+/// Returns false only if `archive_directory` is known to have no displaced result. It blocks.
+bool may_have_displaced_results(Archive& archive, const std::string& archive_directory);
+
 }  // namespace mayfly::staging

@@ -11,11 +11,24 @@ std::string get_restoration_note_name(std::string_view source_path) {
   return fmt::format("_imported_{:016x}", hash_name(source_path));
 }
 
+std::string get_replacement_note_name(std::string_view source_path) {
+  return fmt::format("_replaced_{:016x}", hash_name(source_path));
+}
+
 std::string get_result_source_path(const Transfer& transfer, std::string_view path) {
   return join_path(transfer.result_directory, strip_directory(path, transfer.archive_directory));
 }
 
 }  // namespace
+
+Task<Result<Attributes>> look_up_store_path(FileSystem& file_system, std::string store_path) {
+  Attributes entry{kRootDirectory, FileType::kDirectory};
+  for (const std::string& name : split_path(store_path)) {
+    if (entry.type != FileType::kDirectory) co_return Error{ENOTDIR};
+    CO_ASSIGN_OR_RETURN(entry, co_await file_system.look_up_for_opening(entry.id, name));
+  }
+  co_return entry;
+}
 
 Task<Status> create_note(FileSystem& file_system, std::string name, FileId file) {
   CO_RETURN_IF_ERROR(co_await file_system.make_symlink(kHiddenDirectory, std::move(name),
@@ -47,6 +60,24 @@ Task<Result<bool>> was_result_restored(const StagingEnvironment& environment,
       co_await find_restored_file(environment.file_system, get_result_source_path(transfer, path));
   if (file.get_code() != ENOENT) CO_RETURN_IF_ERROR(file);
   co_return file.is_ok();
+}
+
+Task<Status> record_replacement(FileSystem& file_system, std::string_view source_path,
+                                FileId file) {
+  co_return ignore_error(
+      co_await create_note(file_system, get_replacement_note_name(source_path), file), EEXIST);
+}
+
+Task<Result<bool>> was_result_replaced(const StagingEnvironment& environment,
+                                       const Transfer& transfer, std::string path) {
+  if (transfer.result_directory.empty()) co_return false;
+  for (path = get_result_source_path(transfer, path); path != "/"; path = get_parent_path(path)) {
+    const Result<FileId> file =
+        co_await find_note(environment.file_system, get_replacement_note_name(path));
+    if (file) co_return true;
+    CO_RETURN_IF_ERROR(ignore_error(file.get_error(), ENOENT));
+  }
+  co_return false;
 }
 
 Task<Result<bool>> is_unchanged_result(const StagingEnvironment& environment,

@@ -8,6 +8,9 @@
 
 namespace mayfly::staging {
 
+/// Returns the entry that has the absolute `store_path`. It follows no symlink.
+Task<Result<Attributes>> look_up_store_path(FileSystem& file_system, std::string store_path);
+
 /// Fails with EEXIST if the note exists.
 Task<Status> create_note(FileSystem& file_system, std::string name, FileId file);
 
@@ -21,6 +24,13 @@ Task<Status> record_restoration(FileSystem& file_system, std::string_view source
 Task<Result<FileId>> find_restored_file(FileSystem& file_system, std::string_view source_path);
 
 Task<Result<bool>> was_result_restored(const StagingEnvironment& environment,
+                                       const Transfer& transfer, std::string path);
+
+/// Notes that a rename gives `file` the path of the earlier result or directory `source_path`.
+Task<Status> record_replacement(FileSystem& file_system, std::string_view source_path, FileId file);
+
+/// Returns whether that has happened to `path` or to one of its ancestors.
+Task<Result<bool>> was_result_replaced(const StagingEnvironment& environment,
                                        const Transfer& transfer, std::string path);
 
 /// Returns whether `source` was restored from `path`, and neither has changed since. It then needs

@@ -6,7 +6,10 @@
 #include "staging/archive/archive_files.h"
 #include "staging/checkpoint/control_links.h"
 #include "staging/job/job_lock.h"
+#include "staging/precopy/earlier_results.h"
 #include "staging/precopy/hidden_names.h"
+#include "staging/precopy/restored_files.h"
+#include "staging/precopy/result_restorer.h"
 
 namespace mayfly::staging {
 namespace {
@@ -84,6 +87,7 @@ Task<Status> ResultDrain::run_passes() {
     if (!context_.has_command_ended()) co_await context_.sleep_within_phase(delay);
     if (!context_.is_active()) co_return {};
     if (context_.has_command_ended()) {
+      co_await restore_stage_out_path(context_, transfer_);
       // The last results do not wait for the last checkpoint, which may take the remaining time.
       if (has_checkpoints()) std::ignore = co_await run_pass(true);
       has_run_last_pass_ = true;
@@ -133,6 +137,12 @@ Task<Result<CommittedResults>> ResultDrain::save_closed_files(SavePurpose purpos
         const Credit lock = co_await pass_mutex_.acquire(1);
         CO_RETURN_IF_ERROR(co_await confirm_pass(unconfirmed_pass_));
       }
+      if (purpose != SavePurpose::kBacklog) {
+        const Credit lock = co_await pass_mutex_.acquire(1);
+        CO_RETURN_IF_ERROR(co_await removed_publications_.update_records(
+            std::bind_front(&ResultDrain::call_archive, this),
+            first_pass_ > kMaxPassCountPerLeader));
+      }
       CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
       co_return CommittedResults{
           std::max(first_pass, first_pass_ + 1),
@@ -179,12 +189,27 @@ Task<> ResultDrain::poll_recreated_results() {
   return recreated_results_.poll_nodes(std::bind_front(&ResultDrain::call_archive, this));
 }
 
+Task<Status> ResultDrain::record_ambiguous_directory() {
+  const std::string& path = transfer_.store_path;
+  // The pass reports any other error of the lookup than ENOENT.
+  if (has_directory_note_ || !has_checkpoints() || path == "/" ||
+      !co_await look_up_store_path(context_.environment.file_system,
+                                   join_path(path, get_last_component(path))))
+    co_return {};
+  const Status status = co_await call_archive([this](Archive& archive) {
+    return record_directory_stage_out(archive, context_.plan, transfer_);
+  });
+  has_directory_note_ = status.is_ok();
+  co_return ignore_error(status, ENOENT);
+}
+
 Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, Retirement* retirement) {
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
   co_await poll_recreated_results();
   if (!has_precopy_directory_) CO_RETURN_IF_ERROR(co_await create_precopy_directory());
   has_precopy_directory_ = true;
+  CO_RETURN_IF_ERROR(co_await record_ambiguous_directory());
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
   OpenJob request{
@@ -294,7 +319,10 @@ Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& 
   }
   if (takeover_.last_pass != 0) co_return;
   if (totals.failure_count != 0) {
-    evicted_precopies_.add_pass(last_pass_, takeover_.writer_ids, totals.unsaved_files);
+    // A round waits for the next commit, and would keep the files that failed but were deleted
+    // since.
+    if (!has_checkpoints() || !totals.first_failure)
+      evicted_precopies_.add_pass(last_pass_, takeover_.writer_ids, totals.unsaved_files);
     // A restart publishes the successors only if their pass is confirmed.
     const uint64_t first_needed_pass =
         has_checkpoints() ? std::min(get_first_committed_pass(), confirmed_pass_ + 1) : UINT64_MAX;
@@ -351,7 +379,7 @@ Task<Status> ResultDrain::create_precopy_directory() {
   const JobRecord record{strip_directory(transfer_.archive_directory, get_parent_path(directory)),
                          context_.plan.report_paths.report,
                          context_.environment.executor.get_wall_time_ns(),
-                         transfer_.removal_directory.empty() ? "" : transfer_.store_path};
+                         has_checkpoints() ? transfer_.store_path : ""};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
     RETURN_IF_ERROR(write_job_files(archive, directory, record));
     RETURN_IF_ERROR(create_pass_journal(archive));

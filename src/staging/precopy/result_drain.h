@@ -4,6 +4,7 @@
 #include "staging/precopy/evicted_precopies.h"
 #include "staging/precopy/precopy_records.h"
 #include "staging/precopy/recreated_results.h"
+#include "staging/precopy/removed_publications.h"
 
 namespace mayfly::staging {
 
@@ -71,6 +72,7 @@ class ResultDrain {
                                         Retirement& retirement);
   Job make_pass_job(const OpenJob& request) const;
   Task<> poll_recreated_results();
+  Task<Status> record_ambiguous_directory();
   Task<Status> create_precopy_directory();
   Status create_pass_journal(Archive& archive);
   Status append_pass_record(Archive& archive, uint64_t completed_pass);
@@ -108,6 +110,8 @@ class ResultDrain {
   std::set<uint64_t> committed_writer_ids_;  ///< Of the last commit's `TakeoverRecord`.
   EvictedPrecopies evicted_precopies_;
   RecreatedResults recreated_results_{context_, transfer_};
+  RemovedPublications removed_publications_{context_, transfer_};
+  bool has_directory_note_ = false;  ///< See `record_directory_stage_out`.
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;
   std::optional<UnsavedRecord> unsaved_record_;  ///< What the archive is known to have.

@@ -28,6 +28,17 @@ struct LoadResultIndex {
   using Reply = Empty;
 };
 
+/// Looks up `store_path` as the job would.
+struct RestoreResultPath {
+  static constexpr std::string_view kName = "staging.RestoreResultPath";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  std::string store_path;
+  /// If set, it also restores everything below, unless that is in this archive directory.
+  std::optional<std::string> destination;
+};
+
 /// Names the note which says that all earlier entries of `directory` have been restored.
 std::string get_listing_note_name(FileId directory) {
   return fmt::format("_listed_{:016x}", directory.value);
@@ -48,6 +59,10 @@ class ResultRestorer final : public ForwardingFileSystem {
         [this](CallContext&, LoadResultIndex) -> Task<Result<Empty>> {
           CO_RETURN_IF_ERROR(co_await load_index());
           co_return Empty();
+        });
+    environment.endpoint.handle_calls<RestoreResultPath>(
+        [this](CallContext&, RestoreResultPath request) {
+          return restore_path(std::move(request));
         });
   }
 
@@ -116,29 +131,30 @@ class ResultRestorer final : public ForwardingFileSystem {
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
     return start_rename(
-        {directory, name}, {new_directory, new_name},
+        {directory, name}, {new_directory, new_name}, may_replace,
         get_target().rename_entry(directory, name, new_directory, new_name, may_replace));
   }
 
   Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
                              std::string new_name, FileId expected) override {
     return start_rename(
-        {directory, name}, {new_directory, new_name},
+        {directory, name}, {new_directory, new_name}, /*may_replace=*/true,
         get_target().replace_entry(directory, name, new_directory, new_name, expected));
   }
 
   Task<Status> rename_file(FileId directory, std::string name, FileId new_directory,
                            std::string new_name, bool may_replace) override {
     return start_rename(
-        {directory, name}, {new_directory, new_name},
+        {directory, name}, {new_directory, new_name}, may_replace,
         get_target().rename_file(directory, name, new_directory, new_name, may_replace));
   }
 
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
                               std::string new_name, EntryCondition condition,
                               PathLeaseFlag was_path_leased) override {
+    const bool may_replace = !condition.must_be_absent;
     return start_rename(
-        {directory, name}, {new_directory, new_name},
+        {directory, name}, {new_directory, new_name}, may_replace,
         get_target().rename_file_if(directory, name, new_directory, new_name, std::move(condition),
                                     std::move(was_path_leased)));
   }
@@ -280,7 +296,24 @@ class ResultRestorer final : public ForwardingFileSystem {
     co_return found;
   }
 
-  /// A job must create the directory of its stage-out in every attempt. So the first `mkdir`
+  Task<Result<Empty>> restore_path(RestoreResultPath request) {
+    if (may_lack_index()) CO_RETURN_IF_ERROR(co_await load_index());
+    const auto needs_restoration = [&](const EarlierResults& results) {
+      const std::string archive_path = results.get_archive_path(request.store_path);
+      return are_paths_nested(request.store_path, results.store_path) &&
+             (archive_path.empty() || archive_path != request.destination);
+    };
+    if (std::ranges::none_of(index_, needs_restoration)) co_return Empty();
+    const Result<Attributes> entry = co_await look_up_store_path(*this, request.store_path);
+    // The stage-out reports a missing path.
+    if (entry.get_code() == ENOENT || entry.get_code() == ENOTDIR) co_return Empty();
+    CO_RETURN_IF_ERROR(entry);
+    if (const DirectoryRef directory = find_directory(entry->id); directory && request.destination)
+      CO_RETURN_IF_ERROR(co_await restore_tree(*directory));
+    co_return Empty();
+  }
+
+  /// A job may create the directory of its stage-out in every attempt. So the first `mkdir`
   /// succeeds if only a listing has restored that, such as Python's of its working directory.
   Task<Result<Attributes>> make_or_claim_directory(EntryName name, uint32_t mode) {
     const Result<Attributes> created =
@@ -425,9 +458,12 @@ class ResultRestorer final : public ForwardingFileSystem {
   Task<Status> restore_descendants(const EarlierEntry& entry, bool is_recursive) {
     CO_ASSIGN_OR_RETURN(const DirectoryRef directory, co_await look_up_directory(entry));
     if (!directory) co_return {};
-    CO_RETURN_IF_ERROR(co_await restore_children(directory->id));
-    if (!is_recursive) co_return {};
-    co_return co_await visit_children(*directory, 1, [this](const EarlierEntry& child) {
+    co_return co_await (is_recursive ? restore_tree(*directory) : restore_children(directory->id));
+  }
+
+  Task<Status> restore_tree(const Directory& directory) {
+    CO_RETURN_IF_ERROR(co_await restore_children(directory.id));
+    co_return co_await visit_children(directory, 1, [this](const EarlierEntry& child) {
       return restore_descendants(child, true);
     });
   }
@@ -447,11 +483,12 @@ class ResultRestorer final : public ForwardingFileSystem {
   }
 
   Task<Status> start_rename(const EntryName& source_name, const EntryName& target_name,
-                            Task<Status> rename) {
+                            bool may_replace, Task<Status> rename) {
     if (std::optional<EarlierEntry> source = find_entry(source_name))
       rename = remove_and_record(*std::move(source), true, std::move(rename));
     if (std::optional<EarlierEntry> target = find_entry(target_name))
-      rename = rename_to_earlier_name(*std::move(target), std::move(rename));
+      rename =
+          rename_to_earlier_name(source_name, *std::move(target), may_replace, std::move(rename));
     return rename;
   }
 
@@ -469,7 +506,49 @@ class ResultRestorer final : public ForwardingFileSystem {
                          entry.path, status.get_error().to_string());
   }
 
-  Task<Status> rename_to_earlier_name(EarlierEntry target, Task<Status> rename) {
+  /// Returns whether the directory `source` looks like a repetition of the earlier directory
+  /// `target`: it has the same name, or an entry with the name of one of its results.
+  Task<Result<bool>> is_repeated_directory(const EntryName& source_name, FileId source,
+                                           const EarlierEntry& target) {
+    if (source_name.name == target.name.name) co_return true;
+    for (DirectoryCursor cursor{source};;) {
+      CO_ASSIGN_OR_RETURN(const auto entries, co_await get_target().read_directory(cursor));
+      if (entries.empty()) co_return false;
+      for (const DirectoryEntry& entry : entries) {
+        if (target.results->has_entry(join_path(target.path, entry.name), entry.type))
+          co_return true;
+      }
+    }
+  }
+
+  /// `mv` tries RENAME_NOREPLACE first, and learns from EEXIST that it must move its source into
+  /// `target`, skip it or make a backup.
+  Task<Status> prepare_rename_target(EntryName source_name, EarlierEntry target, bool may_replace) {
+    CO_ASSIGN_OR_RETURN(const Attributes source, co_await get_target().look_up_for_opening(
+                                                     source_name.directory, source_name.name));
+    bool replaces = may_replace;
+    if (target.type == FileType::kDirectory && source.type != FileType::kDirectory) {
+      replaces = false;
+    } else if (target.type == FileType::kDirectory && !may_replace) {
+      CO_ASSIGN_OR_RETURN(replaces, co_await is_repeated_directory(source_name, source.id, target));
+    }
+    if (!replaces) {
+      CO_RETURN_IF_ERROR(co_await restore_entry(target));
+      co_return {};
+    }
+    // The job has had an existing target, whose rename may also fail.
+    const Result<Attributes> existing =
+        co_await get_target().look_up_for_opening(target.name.directory, target.name.name);
+    const std::string archive_path = target.results->get_archive_path(target.path);
+    if (existing || archive_path.empty()) co_return {};
+    co_return co_await record_replacement(get_target(), archive_path, source.id);
+  }
+
+  Task<Status> rename_to_earlier_name(EntryName source_name, EarlierEntry target, bool may_replace,
+                                      Task<Status> rename) {
+    if (const std::optional<EarlierEntry> source = find_entry(source_name))
+      CO_RETURN_IF_ERROR(co_await restore_entry(*source));
+    CO_RETURN_IF_ERROR(co_await prepare_rename_target(source_name, target, may_replace));
     CO_RETURN_IF_ERROR(co_await restore_descendants(target, false));
     CO_RETURN_IF_ERROR(co_await std::move(rename));
     co_return co_await erase_removals(target);
@@ -541,6 +620,22 @@ Task<Status> try_distribution(DrainContext& context) {
 std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& environment,
                                                    CheckpointWatches& watches) {
   return std::make_unique<ResultRestorer>(environment, watches);
+}
+
+Task<> restore_stage_out_path(DrainContext& context, const Transfer& stage_out) {
+  if (stage_out.replaced_directory.empty()) co_return;
+  const StagingEnvironment& environment = context.environment;
+  // The final stage-out reports a path that is still missing.
+  std::ignore = co_await environment.endpoint.call(
+      environment.endpoint.get_self(), RestoreResultPath{stage_out.store_path},
+      {.deadline = environment.executor.get_time() + environment.io_timeout});
+}
+
+Task<Status> restore_stage_out_source(const StagingEnvironment& environment,
+                                      const Transfer& stage_out) {
+  const RestoreResultPath request{stage_out.store_path, stage_out.result_directory};
+  CO_RETURN_IF_ERROR(co_await environment.endpoint.call(environment.endpoint.get_self(), request));
+  co_return {};
 }
 
 Task<Status> distribute_result_index(DrainContext& context) {

@@ -16,4 +16,11 @@ std::unique_ptr<FileSystem> create_result_restorer(const StagingEnvironment& env
 /// The drain leader's part: stores the index, and returns once all members have loaded it.
 Task<Status> distribute_result_index(DrainContext& context);
 
+/// Follows COMMAND, which need not have named the store path of `stage_out`.
+Task<> restore_stage_out_path(DrainContext& context, const Transfer& stage_out);
+
+/// Precedes the `stage_out` of a command: restores the earlier results that it has to copy.
+Task<Status> restore_stage_out_source(const StagingEnvironment& environment,
+                                      const Transfer& stage_out);
+
 }  // namespace mayfly::staging

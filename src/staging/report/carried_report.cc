@@ -13,6 +13,7 @@
 #include "staging/checkpoint/checkpoint_commit.h"
 #include "staging/precopy/precopy_recovery.h"
 #include "staging/precopy/removal_records.h"
+#include "staging/precopy/replaced_results.h"
 #include "staging/report/report_reader.h"
 #include "staging/transfer/path_set.h"
 #include "staging/transfer/paths.h"
@@ -66,15 +67,27 @@ void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
     const std::string path = join_path(line.archive_directory, *final_path);
     if (known_paths.contains_path(path) && !precedes_withheld_result(path, line)) return;
   }
-  on_line({line.archive_directory, line.record});
+  on_line({line.archive_directory, line.record, "", line.store_path});
+}
+
+/// Returns whether a directory has the path of `line`, or a file that of one of its ancestors.
+bool is_displaced(const ReportLine& line) {
+  const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(get_file_path(line));
+  return file ? file->type == EntryType::kDirectory : file.get_code() == ENOTDIR;
 }
 
 Status read_new_verified_lines(const std::string& path, PathSet& known_paths,
                                const LineHandler& on_line) {
+  std::map<std::string, bool> has_displaced_results;  // By archive directory.
   for (ReportReader reader(path);;) {
     ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
     if (!line) return {};
-    pass_new_verified_line(*line, known_paths, on_line);
+    const auto [directory, is_new] = has_displaced_results.try_emplace(line->archive_directory);
+    if (is_new)
+      directory->second =
+          staging::may_have_displaced_results(get_posix_archive(), directory->first);
+    if (!directory->second || !is_displaced(*line))
+      pass_new_verified_line(*line, known_paths, on_line);
   }
 }
 
@@ -328,6 +341,28 @@ Status prune_result_list(const std::string& control_directory) {
   });
   // A full archive must not prevent the job.
   return staging::ignore_error(staging::ignore_error(status, ENOSPC), EDQUOT);
+}
+
+Status relocate_lines(const std::string& report_path, const std::string& control_directory,
+                      const std::map<std::string, std::string>& new_directories) {
+  const std::optional<std::string> carried_path = find_carried_path(report_path);
+  for (const std::string& path :
+       {carried_path.value_or(""), get_result_list_path(control_directory)}) {
+    if (path.empty() || get_posix_archive().get_attributes(path).get_code() == ENOENT) continue;
+    RETURN_IF_ERROR(write_report_files({path}, [&](const LineHandler& on_line) -> Status {
+      PathSet known_paths;
+      for (ReportReader reader(path);;) {
+        ASSIGN_OR_RETURN(std::optional<ReportLine> line, reader.read_line());
+        if (!line) return {};
+        const auto found = new_directories.find(line->archive_directory);
+        if (found != new_directories.end() &&
+            get_posix_archive().get_attributes(join_path(found->second, line->record.path)))
+          line->archive_directory = found->second;
+        pass_new_verified_line(*line, known_paths, on_line);
+      }
+    }));
+  }
+  return {};
 }
 
 Status retire_unneeded_result_lists(const StageOutPlan& plan) {

@@ -4,6 +4,8 @@
 // its report has to carry their lines. From the first attempt until one succeeds, those lines are
 // in REPORT.carried. All functions block, and do nothing if `report_path` is empty or a stream.
 
+#include <map>
+
 #include "staging/report/report_writer.h"
 
 namespace mayfly {
@@ -31,6 +33,11 @@ std::string make_label_suffix(uint64_t job_id);
 
 /// Removes the lines of the files that no longer exist from the result list.
 Status prune_result_list(const std::string& control_directory);
+
+/// Replaces the archive directories that are keys of `new_directories`, in the carried lines and in
+/// the result list, for the files that the new directory has.
+Status relocate_lines(const std::string& report_path, const std::string& control_directory,
+                      const std::map<std::string, std::string>& new_directories);
 
 /// Ends a successful job. If none of the checkpoints of `plan` has progress to restore, the next
 /// job is no attempt of this one unless the scheduler has requeued it, so their result lists are

@@ -92,6 +92,7 @@ std::string format_report_line(const ReportLine& line) {
   }
   if (!record.filter_digest.empty()) object["filter"] = record.filter_digest;
   if (record.marks_unfinished_job) object["unfinished"] = true;
+  if (!line.store_path.empty()) set_path(object, "store", line.store_path);
   if (!line.job_label.empty()) object["job"] = line.job_label;
   object["version"] = kFormatVersion;
   return dump_json(object);
@@ -119,6 +120,9 @@ Result<ReportLine> parse_report_line(std::string_view text) {
   ASSIGN_OR_RETURN(line.record.type, get_type(object));
   RETURN_IF_ERROR(parse_outcome(object, line.record));
   if (object.value("job", Json()).is_string()) line.job_label = object["job"];
+  if (object.contains("store")) {
+    ASSIGN_OR_RETURN(line.store_path, get_path(object, "store"));
+  }
   return line;
 }
 

@@ -67,7 +67,8 @@ FileRecord make_unlisted_record(std::string path, std::string_view cause);
 struct ReportLine {
   std::string archive_directory;
   FileRecord record;
-  std::string job_label;  ///< Only in the first line of the report of a final stage-out.
+  std::string job_label;   ///< Only in the first line of the report of a final stage-out.
+  std::string store_path;  ///< Of the stage-out, if a result list has the line; or empty.
 
   friend bool operator==(const ReportLine&, const ReportLine&) = default;
 };

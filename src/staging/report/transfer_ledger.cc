@@ -11,8 +11,6 @@
 namespace mayfly::staging {
 namespace {
 
-/// A merge holds the hashes of this many paths at a time, and reads the records once for each set.
-constexpr uint64_t kMaxMergedPathCount = uint64_t{1} << 19;
 constexpr size_t kMaxSelectionBytes = 8 * kMiB;
 constexpr size_t kSelectionBytesPerPath = 80;
 
@@ -78,6 +76,16 @@ class BoundedPathSet {
   size_t greatest_depth_ = 0;
 };
 
+/// Distributes `records` to `set_count` spools by their paths.
+Result<std::vector<RecordSpool>> split_records(const RecordSpool& records, uint64_t set_count) {
+  std::vector<RecordSpool> sets(set_count);
+  for (RecordSpool& set : sets) set.begin_transfer("");
+  RETURN_IF_ERROR(records.read_lines([&](const ReportLine& line) {
+    sets[hash_path(line.record.path).first % set_count].add_event(line.record);
+  }));
+  return sets;
+}
+
 Result<RecordCounts> count_records(const RecordSpool& records) {
   RecordCounts counts;
   RETURN_IF_ERROR(
@@ -108,8 +116,8 @@ void RecordCounts::add_counts(const RecordCounts& other) {
   if (archive_fault.empty()) archive_fault = other.archive_fault;
 }
 
-TransferLedger::TransferLedger(std::string archive_directory)
-    : archive_directory_(std::move(archive_directory)) {}
+TransferLedger::TransferLedger(std::string archive_directory, uint64_t merge_set_size)
+    : archive_directory_(std::move(archive_directory)), merge_set_size_(merge_set_size) {}
 
 void TransferLedger::begin_pass(PassKind kind, std::string destination) {
   pass_kind_ = kind;
@@ -181,17 +189,36 @@ RecordCounts TransferLedger::end_pass(const PathSelection& covered_paths) {
 
 Result<RecordSpool> TransferLedger::merge_pass(const PathSelection& covered_paths,
                                                uint64_t record_count) const {
+  RecordSpool merged;
+  merged.begin_transfer(archive_directory_);
+  const uint64_t set_count = divide_rounding_up(record_count, merge_set_size_);
+  if (set_count == 1) {
+    RETURN_IF_ERROR(merge_set(pass_records_, *records_, covered_paths, merged));
+    return merged;
+  }
+  ASSIGN_OR_RETURN(auto pass_sets, split_records(pass_records_, set_count));
+  ASSIGN_OR_RETURN(auto earlier_sets, split_records(*records_, set_count));
+  for (uint64_t index = 0; index < set_count; ++index) {
+    RETURN_IF_ERROR(merge_set(std::exchange(pass_sets[index], {}),
+                              std::exchange(earlier_sets[index], {}), covered_paths, merged));
+  }
+  return merged;
+}
+
+Status TransferLedger::merge_set(const RecordSpool& pass_records,
+                                 const RecordSpool& earlier_records,
+                                 const PathSelection& covered_paths, RecordSpool& merged) const {
   const bool is_archive_pass = pass_kind_ == PassKind::kArchive;
   const auto visit_records =
       [&](const std::function<void(const FileRecord&, Rank)>& visit) -> Status {
-    RETURN_IF_ERROR(pass_records_.read_lines([&](const ReportLine& line) {
+    RETURN_IF_ERROR(pass_records.read_lines([&](const ReportLine& line) {
       const FileRecord& record = line.record;
       // The failure of a directory elsewhere says nothing about the one in the archive.
       if (!is_archive_pass && record.type == EntryType::kDirectory) return;
       const bool is_current = is_archive_pass || record.error_code == kFileNotClosed;
       visit(record, get_rank(record, is_current ? Rank::kCurrentFailure : Rank::kSecondaryFailure));
     }));
-    return records_->read_lines([&](const ReportLine& line) {
+    return earlier_records.read_lines([&](const ReportLine& line) {
       const Rank rank = get_rank(line.record, Rank::kEarlierFailure);
       const bool is_replaceable =
           rank == Rank::kEarlierFailure || is_bug_planted("staging_forgets_earlier_passes");
@@ -200,25 +227,17 @@ Result<RecordSpool> TransferLedger::merge_pass(const PathSelection& covered_path
       visit(line.record, rank);
     });
   };
-  RecordSpool merged;
-  merged.begin_transfer(archive_directory_);
-  const uint64_t set_count = divide_rounding_up(record_count, kMaxMergedPathCount);
-  for (uint64_t set_index = 0; set_index < set_count; ++set_index) {
-    absl::btree_map<PathHash, Rank> best_ranks;
-    RETURN_IF_ERROR(visit_records([&](const FileRecord& record, Rank rank) {
-      const PathHash hash = hash_path(record.path);
-      if (hash.first % set_count != set_index) return;
-      Rank& best_rank = best_ranks.try_emplace(hash, rank).first->second;
-      best_rank = std::min(best_rank, rank);
-    }));
-    RETURN_IF_ERROR(visit_records([&](const FileRecord& record, Rank rank) {
-      const auto found = best_ranks.find(hash_path(record.path));
-      if (found == best_ranks.end() || found->second != rank) return;
-      best_ranks.erase(found);
-      merged.add_event(record);
-    }));
-  }
-  return merged;
+  absl::btree_map<PathHash, Rank> best_ranks;
+  RETURN_IF_ERROR(visit_records([&](const FileRecord& record, Rank rank) {
+    Rank& best_rank = best_ranks.try_emplace(hash_path(record.path), rank).first->second;
+    best_rank = std::min(best_rank, rank);
+  }));
+  return visit_records([&](const FileRecord& record, Rank rank) {
+    const auto found = best_ranks.find(hash_path(record.path));
+    if (found == best_ranks.end() || found->second != rank) return;
+    best_ranks.erase(found);
+    merged.add_event(record);
+  });
 }
 
 Status TransferLedger::reject_records(const std::function<bool(const ReportLine&)>& is_rejected,

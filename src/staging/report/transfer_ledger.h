@@ -35,7 +35,8 @@ class TransferLedger {
  public:
   using Predicate = bool (*)(const FileRecord&);
 
-  explicit TransferLedger(std::string archive_directory);
+  /// A merge holds the hashes of about `merge_set_size` paths at a time.
+  explicit TransferLedger(std::string archive_directory, uint64_t merge_set_size = 1 << 19);
 
   /// `destination` is the directory to which the pass copies.
   void begin_pass(PassKind kind, std::string destination);
@@ -64,8 +65,11 @@ class TransferLedger {
  private:
   std::optional<FileRecord> convert_record(FileRecord record) const;
   Result<RecordSpool> merge_pass(const PathSelection& covered_paths, uint64_t record_count) const;
+  Status merge_set(const RecordSpool& pass_records, const RecordSpool& earlier_records,
+                   const PathSelection& covered_paths, RecordSpool& merged) const;
 
   const std::string archive_directory_;
+  const uint64_t merge_set_size_;
   std::shared_ptr<const RecordSpool> records_ = std::make_shared<RecordSpool>();
   RecordCounts counts_;
   PassKind pass_kind_ = PassKind::kArchive;

@@ -178,7 +178,13 @@ class StageOutCopier final : public Copier {
                          keep_replaced_result(archive, transfer.archive_directory, path,
                                               transfer.replaced_directory, kAppendedResultWarning));
       }
-      RETURN_IF_ERROR(archive.rename_file(temporary_path, path));
+      Status renamed = archive.rename_file(temporary_path, path);
+      if (renamed.get_code() == EISDIR) {
+        ASSIGN_OR_RETURN(const bool is_displaced,
+                         displace_if_removed(archive, transfer, path, /*needs_directory=*/false));
+        if (is_displaced) renamed = archive.rename_file(temporary_path, path);
+      }
+      RETURN_IF_ERROR(renamed);
       return copy->update_ctime(archive, path);
     });
     if (status.get_code() == ENOENT) co_return Error{kConflict, "the temporary file was removed"};

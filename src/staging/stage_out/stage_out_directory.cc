@@ -12,6 +12,7 @@
 #include "staging/checkpoint/checkpoint_names.h"
 #include "staging/precopy/hidden_names.h"
 #include "staging/precopy/precopy_cleanup.h"
+#include "staging/precopy/replaced_results.h"
 #include "staging/transfer/store_directory.h"
 
 namespace mayfly::staging {
@@ -43,6 +44,12 @@ class StageOutDirectory final : public StoreDirectory {
         case_collisions_(file_system, attempt, work) {}
 
   Task<Status> create_destination() override {
+    const Transfer& transfer = attempt_.get_job().transfer;
+    if (!is_root_ && !transfer.removal_directory.empty()) {
+      CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+        return displace_if_removed(archive, transfer, archive_path_, /*needs_directory=*/true);
+      }));
+    }
     if (!control_directory_.empty()) CO_RETURN_IF_ERROR(co_await publish_hidden_directory());
     CO_RETURN_IF_ERROR(co_await (is_root_ ? create_root() : create_subdirectory()));
     if (!control_directory_.empty()) {

@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "staging/precopy/precopy_cleanup.h"
+#include "staging/precopy/result_restorer.h"
 
 namespace mayfly::staging {
 namespace {
@@ -114,6 +115,11 @@ Task<Result<Totals>> CoordinatedJob::run_phases() {
     CO_RETURN_IF_ERROR(co_await remove_precopies());
     co_return Totals();
   }
+  const Transfer& transfer = job.transfer;
+  // The final stage-out has precopies, or saves files elsewhere that have failed.
+  if (transfer.direction == Direction::kStageOut && job.has_report() &&
+      transfer.precopy_directory.empty() && !transfer.is_partial && !transfer.is_fallback)
+    CO_RETURN_IF_ERROR(co_await restore_stage_out_source(environment_, transfer));
   if (job.transfer.direction == Direction::kStageIn || job.mode != JobMode::kCopy) {
     co_return co_await worker_.walk_root_directory(root_, selected_paths_);
   }

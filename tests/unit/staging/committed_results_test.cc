@@ -546,6 +546,30 @@ TEST_F(CommittedResultsTest, EvictedWritersPrecopyOfAFileThatIsBeingRewrittenSta
   EXPECT_EQ(get_results_after_kill(), expected);
 }
 
+TEST(EvictedWriterTest, ItsRemovedDirectoriesAreNotRecovered) {
+  DrainCluster cluster;
+  FileSystem& file_system = cluster.get_survivor();
+  ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/"}}));
+  constexpr int kDirectoryCount = 24;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_TRUE(cluster.run_on_survivor(file_system.make_directory(kRootDirectory, name, 0755)));
+    ASSERT_TRUE(cluster.write_file(fmt::format("/{}/slab", index), "1"));
+  }
+  cluster.get_simulation().run_for(5s);
+  cluster.get_nodes().crash_node({3});
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    for (const char* suffix : {"/slab", ""}) {
+      ASSERT_TRUE(cluster.run_on_survivor(
+          remove_store_entry(file_system, fmt::format("/{}{}", index, suffix))));
+    }
+  }
+  cluster.get_simulation().run_for(1min);
+  SimulatedArchive archive = cluster.recover_copy("/output");
+  for (int index = 0; index < kDirectoryCount; ++index)
+    EXPECT_FALSE(archive.get_attributes(fmt::format("/output/{}", index))) << index;
+}
+
 TEST(ExpectedFailureTest, RecoveryOmitsAFileThatWasJustDeleted) {
   DrainCluster cluster;
   ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/"}}));

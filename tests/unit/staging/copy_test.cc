@@ -238,7 +238,7 @@ TEST_F(StageOutTest, FailedDirectorySyncFailsItsFiles) {
   });
   EXPECT_EQ(stage_out().get_code(), EIO);
   EXPECT_TRUE(get_failures().contains("small"));
-  for (const auto& [archive_directory, record, job_label] : get_files().read_report()) {
+  for (const auto& [archive_directory, record, job_label, store_path] : get_files().read_report()) {
     EXPECT_EQ(record.error.has_value(), record.path.find('/') == std::string::npos) << record.path;
   }
 }
@@ -384,7 +384,9 @@ TEST_F(StageOutTest, ReadOnlyDirectoriesGetTheirModesBackAfterACrash) {
 
 TEST_F(StageOutTest, SkippedFileKeepsTheWarningOfItsPublication) {
   FileSystem& file_system = get_file_system();
-  const FileHandle handle = *run_task(open_and_write_file(file_system, "/data/table", ""));
+  const FileId directory = *run_task(resolve_store_path(file_system, "/data"));
+  const FileHandle handle =
+      run_task(file_system.create_file(directory, "table", 0644, {.is_writable = true}))->handle;
   ASSERT_TRUE(run_task(file_system.append_file(handle, std::as_bytes(std::span("second")))));
   ASSERT_TRUE(run_task(file_system.close_file(handle)));
   get_archive().add_tree("/output", {{"table", {.attributes = {0644}, .contents = "first"}}});

@@ -112,7 +112,7 @@ class FinalStageOutTest : public testing::TestWithParam<Driver>, public StagingC
     Tree files = select_files(get_input());
     const Tree everything = get_archive().get_tree("");
     size_t saved_count = 0;
-    for (const auto& [directory, record, job_label] : get_files().read_report()) {
+    for (const auto& [directory, record, job_label, store_path] : get_files().read_report()) {
       if (record.type == EntryType::kDirectory) continue;
       const auto file = files.extract(record.path);
       const std::string path =
@@ -419,7 +419,7 @@ TEST_P(FinalStageOutTest, HungArchiveEndsWithEveryFileNamed) {
   EXPECT_GE(get_elapsed_time(), kTimeout);
   EXPECT_LT(get_elapsed_time(), kTimeout + 1min);
   Tree files = select_files(get_input());
-  for (const auto& [directory, record, job_label] : get_files().read_report()) {
+  for (const auto& [directory, record, job_label, store_path] : get_files().read_report()) {
     if (record.type == EntryType::kDirectory) continue;
     EXPECT_EQ(files.erase(record.path), 1) << record.path;
     if (!record.error) EXPECT_EQ(get_output()[record.path], get_input()[record.path]);

@@ -196,7 +196,7 @@ Tree StagingCluster::read_store(NodeId node) {
 
 std::map<std::string, std::string> StagingCluster::get_failures() const {
   std::map<std::string, std::string> failures;
-  for (const auto& [archive_directory, record, job_label] : files_.read_report()) {
+  for (const auto& [archive_directory, record, job_label, store_path] : files_.read_report()) {
     if (record.error) EXPECT_TRUE(failures.emplace(record.path, *record.error).second);
   }
   return failures;

@@ -1,0 +1,167 @@
+"""A resumed job finds its own earlier results, however their paths are arranged or changed."""
+
+import os
+import shutil
+
+import pytest
+
+from support.precopies import kill_job
+from support.staging import read_report
+from support.system import BIN_DIRECTORY
+
+PROLOGUE = """cd "$MAYFLY_ROOT"; mkdir -p state
+commit() {
+  text=$RANDOM$RANDOM; echo $text > "$MAYFLY_ROOT/state/DONE"
+  until grep -qsx $text "$PROJECT/state/DONE"; do sleep 0.05; done
+}
+"""
+ENDINGS = pytest.mark.parametrize("ending", [1, "kill"])
+
+
+@pytest.fixture
+def project(tmp_path):
+    (tmp_path / "project").mkdir()
+    return tmp_path / "project"
+
+
+@pytest.fixture
+def run_attempt(store, project):
+    """Returns a function that runs `script` in the store's root, and returns its standard output.
+    `ending` is "kill", or the exit code of the script and, by default, of the job."""
+    def run_job(script, ending=0, store_paths=("/results",), directory=project, expected_code=None):
+        last_line = "echo ready; sleep 300" if ending == "kill" else f"exit {ending}"
+        stage_outs = [word for path in store_paths
+                      for word in ("--stage-out", path, directory / "results")]
+        job = store.spawn_cli(
+            "run", *store.get_options(2), *stage_outs, "--checkpoint", "/state",
+            directory / "state", "--checkpoint-marker", "DONE", "--report", directory / "report",
+            "--", "bash", "-ec", f"PROJECT={directory}; {PROLOGUE}{script}\n{last_line}")
+        if ending == "kill":
+            assert job.stdout.readline() == "ready\n"
+            return kill_job(store, job)
+        output, errors = job.communicate(timeout=120)
+        assert job.returncode == (expected_code or ending), errors
+        if job.returncode == 0:
+            store.run_cli("verify", directory / "report")
+        return output.split()
+    return run_job
+
+
+def read_results(project):
+    directory = project / "results"
+    return {str(path.relative_to(directory)): path.read_text().split()
+            for path in directory.rglob("*") if path.is_file() and ".mayfly" not in str(path)}
+
+
+def test_resumed_job_need_not_name_its_results(run_attempt, project):
+    run_attempt("mkdir -p results/scan; echo 1 > results/scan/volume; commit", 1)
+    run_attempt("true")
+    assert list(read_report(project / "report")) == ["scan/volume"]
+
+
+@ENDINGS
+def test_stage_out_of_one_file_is_restored_as_that_file(run_attempt, project, ending):
+    paths = ["/a/first", "/second"]
+    script = "mkdir -p a; echo 1 >> a/first; echo 2 >> second; commit"
+    run_attempt(script, ending, paths)
+    run_attempt(script, 0, paths)
+    assert read_results(project) == {"first": ["1", "1"], "second": ["2", "2"]}
+
+
+@ENDINGS
+def test_only_result_may_have_the_name_of_its_directory(run_attempt, project, ending):
+    script = "mkdir -p results; echo 1 >> results/results; commit"
+    run_attempt(script, ending)
+    run_attempt(script)
+    assert read_results(project) == {"results": ["1", "1"]}
+
+
+@ENDINGS
+def test_stage_outs_with_one_archive_restore_their_own_results(run_attempt, ending):
+    paths = ["/slices", "/masks"]
+    run_attempt("mkdir slices masks; touch slices/slice masks/mask; commit", ending, paths)
+    for _ in range(2):
+        assert run_attempt("echo slices/* masks/*", 0, paths) == ["slices/slice", "masks/mask"]
+
+
+@pytest.mark.parametrize("transfer", [shutil.copytree, os.rename])
+def test_results_move_together_with_their_checkpoint(run_attempt, project, tmp_path, transfer):
+    script = "mkdir -p results; touch results/part$(ls results | wc -l); commit"
+    run_attempt(script, 1)
+    transfer(project, tmp_path / "moved")
+    run_attempt(script, directory=tmp_path / "moved")
+    lines = read_report(tmp_path / "moved/report")
+    assert {path: line["archive"] for path, line in lines.items()} == dict.fromkeys(
+        ["part0", "part1"], str(tmp_path / "moved/results"))
+
+
+@ENDINGS
+def test_result_of_an_attempt_without_a_commit_does_not_return(run_attempt, ending):
+    create = "mkdir results; echo 1 | tee results/removed > results/kept; touch -d @1 results/kept"
+    run_attempt(create, 1)
+    run_attempt(f"{create}; rm results/removed; commit", ending)
+    assert run_attempt("ls results") == ["kept"]
+
+
+@ENDINGS
+def test_staged_out_result_that_was_removed_before_the_commit_does_not_return(run_attempt, project,
+                                                                              ending):
+    run_attempt(f"""mkdir results; touch results/early results/late results/kept
+        {BIN_DIRECTORY}/mayfly stage-out /results {project}/results >&2
+        rm results/early; echo 1 > state/DONE; rm results/late
+        until [ -e {project}/state/DONE ]; do sleep 0.05; done""", ending)
+    assert run_attempt("ls results") == ["kept", "late"]
+    assert sorted(read_report(project / "report")) == ["early", "kept", "late"]
+
+
+@pytest.mark.parametrize("old_path, new_path", [("x", "x/a"), ("x/a", "x")])
+@pytest.mark.parametrize("commits, ending", [(True, 0), (True, "kill"), (False, 1)])
+def test_result_is_replaced_by_the_other_type(run_attempt, project, old_path, new_path, commits,
+                                              ending):
+    def create_result(path):
+        return f"mkdir -p $(dirname results/{path}); echo {path} > results/{path}"
+    run_attempt(f"{create_result(old_path)}; commit")
+    run_attempt(f"rm -r results/x; {create_result(new_path)}; {'commit' if commits else ''}",
+                ending, expected_code=None if commits else 123)
+    path = new_path if commits else old_path
+    assert run_attempt("find results -type f") == [f"results/{path}"]
+    assert read_results(project) == {path: [path]}
+    assert list(read_report(project / "report")) == [path]
+
+
+@pytest.mark.parametrize("create, suffix", [("echo 1 > scan", ""),
+                                            ("mkdir scan; echo 1 > scan/volume", "/volume")])
+def test_mv_moves_into_an_earlier_directory(run_attempt, project, create, suffix):
+    run_attempt("mkdir -p results/done; echo 0 > results/done/first; commit")
+    run_attempt(f"{create}; mv scan results/done")
+    assert read_results(project) == {"done/first": ["0"], f"done/scan{suffix}": ["1"]}
+
+
+def test_mv_keeps_an_earlier_result_on_request(run_attempt, project):
+    run_attempt("mkdir results; echo 0 | tee results/kept > results/saved; commit")
+    run_attempt("echo 1 > new; mv -n new results/kept || true; mv -b new results/saved")
+    assert read_results(project) == {"kept": ["0"], "saved": ["1"], "saved~": ["0"]}
+
+
+RENAME = "perl -e 'rename $ARGV[0], $ARGV[1] or die'"
+
+
+@pytest.mark.parametrize("scripts", [
+    pytest.param([f"mkdir -p results/a; echo 1 >> new; {RENAME} new results/a/table"], id="rename"),
+    pytest.param(["mkdir results a; echo 1 >> a/table; mv a results/a"], id="directory"),
+    pytest.param(["rm results/a/table", "mkdir -p results/a; echo 1 >> results/a/table"],
+                 id="removal"),
+    pytest.param([": > results/a/table; echo 1 >> results/a/table"], id="truncation")])
+def test_appends_to_a_replacement_continue_no_result(run_attempt, project, scripts):
+    run_attempt("mkdir -p results/a; echo 0 > results/a/table; commit")
+    for script in scripts:
+        run_attempt(f"{script}; commit")
+    assert read_results(project) == {"a/table": ["1"]}
+
+
+@pytest.mark.parametrize("store_path, copied_path", [("/results", "a/volume"),
+                                                     ("/results/a/volume", "volume")])
+def test_stage_out_command_copies_earlier_results(run_attempt, project, store_path, copied_path):
+    run_attempt("mkdir -p results/a; echo 1 > results/a/volume; commit")
+    run_attempt(f"{BIN_DIRECTORY}/mayfly stage-out {store_path} {project}/delivery")
+    assert (project / "delivery" / copied_path).read_text() == "1\n"
