@@ -1,4 +1,4 @@
-# Five uses of Slurm that the manual describes failed
+# Six uses of Slurm that the manual describes failed
 
 State: fixed
 
@@ -12,6 +12,7 @@ State: fixed
   | `srun --jobid ID mayfly status` found no store after a requeue | Only the batch script has `SLURM_RESTART_COUNT` | A command from outside takes the job's latest directory. A script never does, so an earlier attempt cannot end a later one's store |
   | The mounts and directories of a killed job outlasted the next job's `up` and `down` | Each job has its own default state directory | Daemons and `down` restart the cleanup processes of the user's other default directories. Those remove a mount only once its store has ended |
   | `srun NAME` did not search a working directory in the store | The wrapper starts the task with `env --chdir` | It uses the lookup that steps with many arguments had |
-- **Test:** the last five tests of `test_slurm_jobs.py`.
+  | A job that staged in its directory of submission exited with 122 | Its own `slurm-N.out` grew during the import | `mayfly run` leaves out its standard output and error, as it does its reports. The growing log of another job still fails it |
+- **Test:** the last six tests of `test_slurm_jobs.py`.
 - **Cost:** a listing of `/tmp` for each command that uses the default state directory.
 - **Failed attempts:** none.

@@ -147,6 +147,17 @@ void reserve_report_paths(Transfer& transfer, const Arguments& arguments) {
     reserve_report_path(transfer, paths.report + ".carried");
     reserve_report_path(transfer, paths.report + ".carried-index");
   }
+  if (arguments.subcommand != Subcommand::kRun || transfer.direction != Direction::kStageIn ||
+      transfer.is_checkpoint) {
+    return;
+  }
+  // Slurm puts the job's log into the directory of submission, where it would be a changing input.
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    const std::string link = fmt::format("/proc/self/fd/{}", stream);
+    std::error_code error;
+    if (std::filesystem::is_regular_file(link, error))
+      reserve_report_path(transfer, std::filesystem::read_symlink(link, error));
+  }
 }
 
 Status run_staging_command(const Arguments& arguments) {

@@ -128,6 +128,13 @@ def test_program_is_found_in_a_working_directory_in_the_store(start_slurm):
     assert job.read_output().count("found in  the store") == 2
 
 
+def test_log_of_the_job_is_no_input(start_slurm):
+    job = submit_command(start_slurm(2), "echo staged: $(ls $MAYFLY_ROOT/input).",
+                         store_options="--stage-in . /input")
+    assert job.wait_for_end() == "COMPLETED"
+    assert "staged: command." in job.read_output()
+
+
 def test_mpich_launcher_leaves_the_cores_to_the_steps_of_workers(start_slurm):
     slurm = start_slurm(2)
     (slurm.shared_directory / "mpiexec").symlink_to(shutil.which("mpiexec.hydra"))
