@@ -109,6 +109,27 @@ TEST(MountUpdatesTest, ExtensionCostsOneCallForEachMountAndNoLookup) {
   }
 }
 
+TEST(MountUpdatesTest, TruncateDoesNotWaitForTheMountOfAConcurrentLocalOpen) {
+  MappedFile mapped;
+  TestMount& mount = mapped.cluster.get_node(kClient).get_services<TestMount>();
+  const uint64_t size = 2 * kPageCount * mapped.page_size;
+  mapped.write_byte(0);  // Without a change there is no round.
+  mapped.cluster.filter_requests<UpdateMounts>(kClient, FrameAction::kDrop);
+  const Future<Empty> truncate =
+      mapped.cluster.client.start_task(mount.cache.propagate_resize(mapped.file.id, size));
+  mapped.cluster.run_briefly();
+  mount.open_file(mapped.file.id);
+  mapped.cluster.client.set_attributes(mapped.file.id, {.size = size}).get();
+  mount.kernel.ignored_load_count = SIZE_MAX;  // Until the truncate has its reply.
+  const TimePoint start_time = mount.node.get_executor().get_time();
+  mount.node.run_task(mount.cache.update_mount({mapped.file.id, MountAction::kResize}));
+  EXPECT_LT(mount.node.get_executor().get_time() - start_time, 1s);
+  EXPECT_FALSE(truncate.is_ready());
+  mount.kernel.ignored_load_count = 0;
+  mapped.cluster.filter_requests<UpdateMounts>(kClient, FrameAction::kDeliver);
+  truncate.get();
+}
+
 /// Each node appends one record to a log that all have open, and closes it. Returns the number of
 /// calls to mounts.
 size_t count_calls_of_shared_log(uint32_t node_count) {

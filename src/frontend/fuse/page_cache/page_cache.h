@@ -238,6 +238,12 @@ class PageCache {
     uint64_t truncate_count = 0;
   };
 
+  /// The calls of `propagate_resize` in progress. They need no open file.
+  struct Resizes {
+    size_t count = 0;
+    bool has_deferred_update = false;  ///< `serve_size_update` has returned without one.
+  };
+
   struct InodeLockHold {
     bool is_locked = false;
     bool is_requested = false;
@@ -284,12 +290,10 @@ class PageCache {
     bool has_pinned_last_page = false;  ///< `drop_padding` has timed out before.
     bool needs_link_count = false;      ///< `repair_link_count` holds the inode lock.
     bool is_quiescent = false;          ///< `validated` has no writer, and the kernel has its size.
-    bool has_deferred_size_update = false;  ///< `serve_size_update` has returned without one.
-    bool has_concurrent_update = false;     ///< One of `truncating_handles` may undo an update.
-    size_t propagating_resize_count = 0;    ///< Calls of `propagate_resize` in progress.
-    uint64_t remote_resize_count = 0;       ///< See `get_remote_resize_count`.
-    uint64_t open_serial = 0;               ///< Identifies the last `add_file`.
-    uint64_t outdated_serial = 0;           ///< Identifies the last `mark_outdated`.
+    bool has_concurrent_update = false;  ///< One of `truncating_handles` may undo an update.
+    uint64_t remote_resize_count = 0;    ///< See `get_remote_resize_count`.
+    uint64_t open_serial = 0;            ///< Identifies the last `add_file`.
+    uint64_t outdated_serial = 0;        ///< Identifies the last `mark_outdated`.
     uint64_t verified_size_serial = 0;  ///< Precedes the last proof that the size is not too large.
     std::unique_ptr<CreditPool> update_mutex;
     std::shared_ptr<InodeLockHold> inode_lock;  ///< See `load_size`.
@@ -386,6 +390,7 @@ class PageCache {
   MappedPages mapped_pages_;
   PageExtents page_extents_{executor_, file_system_};
   absl::flat_hash_map<FileId, FilePointer> files_;
+  absl::flat_hash_map<FileId, Resizes> resizes_;
   /// Until these times a forced reply may be pending, by hash. A collision costs only a wait.
   std::array<TimePoint, 1021> forced_reply_deadlines_ = {};
   /// The files that a lookup has found with several names, by hash. A collision costs only time.

@@ -16,14 +16,11 @@ constexpr Duration kSizeUpdateTimeout = 5s;
 }  // namespace
 
 Task<Status> PageCache::propagate_resize(FileId file, uint64_t size) {
-  const FilePointer cached = find_file(file);
-  if (cached) ++cached->propagating_resize_count;
+  ++resizes_[file].count;
   size_update_changed_.notify_all();
   const Status status = co_await file_system_.update_mounts(file, MountAction::kResize);
-  if (cached && --cached->propagating_resize_count == 0 &&
-      std::exchange(cached->has_deferred_size_update, false)) {
+  if (--resizes_.at(file).count == 0 && resizes_.extract(file).mapped().has_deferred_update)
     executor_.spawn(revalidate_resized_file(file, size));
-  }
   co_return status.get_code() == ESTALE ? Status() : status;
 }
 
@@ -38,14 +35,14 @@ Task<> PageCache::serve_size_update(FilePointer cached) {
     *flag = true;
     self->size_update_changed_.notify_all();
   };
-  if (cached->propagating_resize_count > 0) {
-    cached->has_deferred_size_update = true;
+  const FileId id = cached->validated.id;
+  if (const auto resizes = resizes_.find(id); resizes != resizes_.end()) {
+    resizes->second.has_deferred_update = true;
     co_return;
   }
-  executor_.spawn(update_size(this, cached->validated.id, is_finished));
+  executor_.spawn(update_size(this, id, is_finished));
   const TimePoint deadline = executor_.get_time() + kSizeUpdateTimeout;
-  while (!*is_finished && cached->propagating_resize_count == 0 &&
-         co_await size_update_changed_.wait(deadline)) {
+  while (!*is_finished && !resizes_.contains(id) && co_await size_update_changed_.wait(deadline)) {
   }
 }
 
