@@ -92,20 +92,22 @@ Connection* Connection::connect_to_daemon(std::string_view socket_name, void* st
   PrivateDescriptor* const kept = PrivateDescriptor::create(std::move(socket));
   if (kept == nullptr) return nullptr;
   return new (storage) Connection(*kept, message.hello.time - start_time, std::move(regions),
+                                  std::move(descriptors[ipc::kBlockRegion]),
                                   {std::move(descriptors[ipc::kReadRootIndex]),
                                    std::move(descriptors[ipc::kIdDirectoryIndex])});
 }
 
 Connection::Connection(PrivateDescriptor& socket, Duration max_clock_offset,
                        std::array<ipc::Mapping, ipc::kRegionCount> regions,
-                       ReadMountLink read_mount)
+                       FileDescriptor block_region, ReadMountLink read_mount)
     : socket_(socket),
       regions_(std::move(regions)),
       header_(
           *reinterpret_cast<ipc::SessionHeader*>(regions_[ipc::kSessionRegion].get_bytes().data())),
       buffer_(regions_[ipc::kSessionRegion].get_bytes().subspan(sizeof(ipc::SessionHeader))),
       mirror_(regions_[ipc::kMirrorRegion].get_bytes(), max_clock_offset),
-      blocks_(regions_[ipc::kBlockRegion].get_bytes().subspan(header_.shared_page_bytes)),
+      blocks_(regions_[ipc::kBlockRegion].get_bytes(), header_.shared_page_bytes,
+              std::move(block_region)),
       read_mount_(read_mount) {}
 
 Call Connection::begin_call(size_t buffer_size, bool may_wait) {

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "client/library/block_reader.h"
 #include "client/library/mirror_reader.h"
 #include "client/library/private_descriptor.h"
 #include "client/library/read_mount_link.h"
 #include "client/library/ticket_queue.h"
 #include "frontend/ipc/mapping.h"
-#include "fs/cache/block_table.h"
 
 namespace mayfly::client {
 
@@ -57,7 +57,7 @@ class Connection {
   bool is_usable() const { return !is_socket_lost_ && mirror_.is_daemon_alive(); }
 
   const MirrorReader& get_mirror() const { return mirror_; }
-  const BlockTable& get_blocks() const { return blocks_; }
+  BlockReader& get_blocks() { return blocks_; }
   const ReadMountLink& get_read_mount() const { return read_mount_; }
   ipc::MappedFileTable& get_mapped_files() { return header_.mapped_files; }
   bool has_shared_pages() const { return header_.shared_page_bytes > 0; }
@@ -83,7 +83,8 @@ class Connection {
   friend class Call;
 
   Connection(PrivateDescriptor& socket, Duration max_clock_offset,
-             std::array<ipc::Mapping, ipc::kRegionCount> regions, ReadMountLink read_mount);
+             std::array<ipc::Mapping, ipc::kRegionCount> regions, FileDescriptor block_region,
+             ReadMountLink read_mount);
 
   ipc::SlotMask reserve_slots(size_t count);
   ipc::SlotMask wait_for_slots(size_t count);
@@ -96,7 +97,7 @@ class Connection {
   ipc::SessionHeader& header_;
   const std::span<std::byte> buffer_;
   const MirrorReader mirror_;
-  const BlockTable blocks_;
+  BlockReader blocks_;
   const ReadMountLink read_mount_;
   std::atomic<bool> is_socket_lost_ = false;
   std::atomic<ipc::SlotMask> reserved_slots_ = 0;

@@ -13,8 +13,8 @@ namespace {
 constexpr uint64_t kMaxTransferLength = 0x7ffff000;
 
 /// Copies up to the first block that is missing, and returns the number of bytes.
-uint64_t copy_cached_bytes(const BlockTable& blocks, const ipc::AttributeEntry& file,
-                           uint64_t offset, uint64_t length, SegmentCursor& cursor) {
+uint64_t copy_cached_bytes(BlockReader& blocks, const ipc::AttributeEntry& file, uint64_t offset,
+                           uint64_t length, SegmentCursor& cursor) {
   uint64_t total = 0;
   while (total < length) {
     const std::span<std::byte> output = SegmentCursor(cursor).take_bytes(length - total);

@@ -46,15 +46,29 @@ class BlockTable {
 
   bool contains(const BlockKey& key) const { return find_slot(key) != nullptr; }
 
+  /// The copy may race with a replacement, which the sequence number then reveals.
+  static bool copy_racy_bytes(const std::byte* source, std::span<std::byte> output) {
+    ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+    std::memcpy(output.data(), source, output.size());
+    ABSL_ANNOTATE_IGNORE_READS_END();
+    return true;
+  }
+
   /// Fills `output` from file offset `offset` up to the first missing block, and returns the number
   /// of bytes. `output` must end within the file; the rest of it may be overwritten.
   size_t copy_bytes(FileId file, uint64_t version, uint64_t offset,
                     std::span<std::byte> output) const {
+    return copy_bytes(file, version, offset, output, copy_racy_bytes);
+  }
+
+  /// As above. `copy(source, part)` replaces `copy_racy_bytes`, and may fail.
+  size_t copy_bytes(FileId file, uint64_t version, uint64_t offset, std::span<std::byte> output,
+                    auto copy) const {
     size_t count = 0;
     while (count < output.size()) {
       const uint64_t skip = (offset + count) % kBlockSize;
       const auto part = output.subspan(count, std::min(output.size() - count, kBlockSize - skip));
-      if (!copy_block({file, version, (offset + count) / kBlockSize}, skip, part)) break;
+      if (!copy_block({file, version, (offset + count) / kBlockSize}, skip, part, copy)) break;
       count += part.size();
     }
     return count;
@@ -121,21 +135,15 @@ class BlockTable {
     return slot == set.end() ? nullptr : &*slot;
   }
 
-  bool copy_block(const BlockKey& key, uint64_t skip, std::span<std::byte> output) const {
+  bool copy_block(const BlockKey& key, uint64_t skip, std::span<std::byte> output,
+                  auto copy) const {
     const Slot* slot = find_slot(key);
     if (slot == nullptr) return false;
     const uint64_t sequence = slot->sequence;
-    if (sequence % 2 != 0 || !slot->has_key(key)) return false;
-    copy_racy_bytes(get_data(*slot) + skip, output);
+    if (sequence % 2 != 0 || !slot->has_key(key) || !copy(get_data(*slot) + skip, output))
+      return false;
     std::atomic_thread_fence(std::memory_order_acquire);
     return slot->sequence == sequence;
-  }
-
-  /// The copy may race with a replacement, which the sequence number then reveals.
-  static void copy_racy_bytes(const std::byte* source, std::span<std::byte> output) {
-    ABSL_ANNOTATE_IGNORE_READS_BEGIN();
-    std::memcpy(output.data(), source, output.size());
-    ABSL_ANNOTATE_IGNORE_READS_END();
   }
 
   size_t set_count_ = 0;

@@ -22,6 +22,7 @@ from support.system import PRELOAD_PREFIX, wait_until
 
 MEMORY_BYTES = 64 * MIB
 BUCKET = "bucket"
+SLAB_SIZE = MIB // 16
 
 
 @pytest.fixture
@@ -140,3 +141,22 @@ def test_stalled_reader_of_listings_blocks_no_other_listing(small_store):
         # The connection would have been closed if it had blocked a listing until its timeout.
         reader = connection.makefile("rb")
         assert [read_status(reader) for _ in range(request_count)] == [200] * request_count
+
+
+def read_slabs_and_get_shared_bytes(file_count, contents):
+    for offset in [*range(0, len(contents), SLAB_SIZE)] * 2:
+        for index in range(file_count):
+            with open(str(index), "rb", buffering=0) as file:
+                expected = contents[offset:offset + SLAB_SIZE]
+                assert os.pread(file.fileno(), SLAB_SIZE, offset) == expected
+    status = Path("/proc/self/status").read_text()
+    return int(re.search(r"RssShmem:\s*(\d+) kB", status)[1]) * 1024
+
+
+def test_block_cache_adds_little_to_the_resident_set_of_a_reader(start_store):
+    store = start_store(2, "--memory", "16G", "--disk", "0")
+    contents, file_count = os.urandom(2 * MIB), 100
+    for index in range(file_count):
+        (store.mounts[1] / str(index)).write_bytes(contents)
+    with Client(store.mounts[0], PRELOAD_PREFIX) as reader:
+        assert reader.call(read_slabs_and_get_shared_bytes, file_count, contents) < 140 * MIB
