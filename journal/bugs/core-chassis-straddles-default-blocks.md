@@ -8,7 +8,12 @@ State: open
   daemons, for six of seven first victims. A switch with over 32 of 256 ranks needs no earlier fault.
 - **Cause:** The first view pairs ranks that are at least a block apart. `BackupSelector::find_conflict` knows only the
   domains.
-- **Fix:** None was tried. It could rank the nodes within one block's length last. `--failure-domain` names the real
-  domains.
-- **Test:** `tests/cluster/faults/test_unavailable_data.py::test_store_survives_a_chassis_across_two_default_blocks`,
-  expected to fail.
+- **Fix:** In part. New backups and migrations avoid ranks within one block's length of the other holder, unless only those have space.
+  Copy counts stay within 3% of the mean after five domain losses of 256 nodes, as before.
+- **Remains:** Below 85 nodes, the first view rotates the backups within a block to reach more peers, and so pairs adjacent ranks.
+  A switch that is larger than a block is not covered either. `--failure-domain` names the real domains.
+- **Test:** `FailureDomainsTest.ChassisThatSpansTwoDomainsGetsNoShardTwice` in `tests/unit/placement`,
+  `DomainLossTest.RejoinedNodeGetsNoBackupOfItsNeighborInAnotherDomain` in `tests/unit/replication`, and
+  `test_store_survives_a_chassis_across_two_default_blocks` in `tests/cluster/faults`. For the rest,
+  `ExpectedFailureTest.FirstViewOfASmallStoreSeparatesNeighbors` in `tests/unit/placement`.
+- **Cost:** A node's re-protection has up to an eighth fewer targets.

@@ -6,6 +6,17 @@
 #include "base/units.h"
 
 namespace mayfly {
+namespace {
+
+constexpr uint32_t kDefaultDomainCount = 8;
+
+}  // namespace
+
+bool are_neighbors(const View& view, NodeId left, NodeId right) {
+  const auto [lower, higher] = std::minmax(left.value, right.value);
+  return higher - lower < divide_rounding_up(view.get_node_count(), kDefaultDomainCount) &&
+         !is_bug_planted("neighbors_are_paired");
+}
 
 BackupSelector::BackupSelector(const View& view, uint32_t backup_count)
     : view_(view), quota_(2 * divide_rounding_up(backup_count, view.get_member_count())) {
@@ -39,8 +50,8 @@ NodeId BackupSelector::select_node(NodeId primary, std::span<const CopyId> fallb
 std::vector<NodeId> BackupSelector::rank_nodes(NodeId primary,
                                                std::span<const CopyId> fallback_copies) const {
   std::vector<NodeId> nodes;
-  for (const Conflict conflict : {Conflict::kNone, Conflict::kFallbackCopy, Conflict::kSameDomain,
-                                  Conflict::kSameDomainAndFallbackCopy}) {
+  for (const Conflict conflict : {Conflict::kNone, Conflict::kFallbackCopy, Conflict::kNeighbor,
+                                  Conflict::kSameDomain, Conflict::kSameDomainAndFallbackCopy}) {
     for (const Candidate& candidate : candidates_) {
       if (find_conflict(candidate.node, primary, fallback_copies) == conflict) {
         nodes.push_back(candidate.node);
@@ -59,6 +70,7 @@ BackupSelector::Conflict BackupSelector::find_conflict(
       !is_bug_planted("backup_ignores_domains")) {
     return has_fallback_copy ? Conflict::kSameDomainAndFallbackCopy : Conflict::kSameDomain;
   }
+  if (has_several_domains_ && are_neighbors(view_, node, primary)) return Conflict::kNeighbor;
   return has_fallback_copy ? Conflict::kFallbackCopy : Conflict::kNone;
 }
 

@@ -6,12 +6,16 @@
 
 namespace mayfly {
 
+/// Returns whether the ranks differ by less than an eighth of the nodes, the length of a default
+/// failure domain. Such nodes may share a chassis or a switch even if their domains differ.
+bool are_neighbors(const View& view, NodeId left, NodeId right);
+
 /// Chooses the nodes of the new backup copies of one view change.
 ///
 /// In order of priority, a backup goes to a member that is not retired, is in another failure
-/// domain than the primary, holds no fallback copy of the shard, is within its quota, and has the
-/// fewest copies. The quota is twice the even share: without it, an empty node would receive the
-/// whole backfill.
+/// domain than the primary, is no neighbor of it, holds no fallback copy of the shard, is within
+/// its quota, and has the fewest copies. The quota is twice the even share: without it, an empty
+/// node would receive the whole backfill.
 class BackupSelector {
  public:
   /// `backup_count` is the number of calls to `select_node` that will follow, at least 1.
@@ -37,6 +41,7 @@ class BackupSelector {
   enum class Conflict : uint8_t {
     kNone,
     kFallbackCopy,
+    kNeighbor,
     kSameDomain,
     kSameDomainAndFallbackCopy,
     kRetired,

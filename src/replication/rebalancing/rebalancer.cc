@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/planted_bug.h"
+#include "cluster/placement/backup_selector.h"
 #include "replication/space/space.h"
 
 namespace mayfly {
@@ -144,9 +145,14 @@ Task<std::optional<NodeId>> Rebalancer::find_target(MigrationStep step, OfferBac
     return needs_other_domain(step.shard) &&
            !view.get_domains().share_domain(node, context_.get_self());
   };
+  const ShardAssignment& assignment = view.get_assignment(step.shard);
+  const NodeId remaining_node =
+      (step.action == MigrationAction::kHandOver ? assignment.backup : assignment.primary).node;
+  const auto is_distant = [&](NodeId node) { return !are_neighbors(view, node, remaining_node); };
   const auto is_useful_target = [&](NodeId node) {
     return offer.min_free_bytes ||
-           (needs_other_domain(step.shard) ? separates_domains(node) : evens_copy_counts(node));
+           (needs_other_domain(step.shard) ? separates_domains(node)
+                                           : evens_copy_counts(node) && is_distant(node));
   };
   std::vector<NodeId> nodes = view.get_members();
   std::erase_if(nodes, [&](NodeId node) {
@@ -160,6 +166,7 @@ Task<std::optional<NodeId>> Rebalancer::find_target(MigrationStep step, OfferBac
       nodes.begin(),
       std::ranges::min_element(nodes, {}, std::bind_front(&Rebalancer::get_copy_surplus, this)));
   nodes.resize(std::min(nodes.size(), kMaxOfferCount));
+  std::ranges::partition(nodes, is_distant);
   for (const NodeId node : nodes) {
     offer.evens_copy_counts = evens_copy_counts(node);
     offer.separates_domains = separates_domains(node);

@@ -48,7 +48,6 @@ def test_lookups_of_an_unavailable_name_share_one_timeout(start_store):
         assert time.monotonic() - start_time < 2 * IO_TIMEOUT_SECONDS
 
 
-@expect_failure("re-protection pairs adjacent ranks of different default blocks")
 def test_store_survives_a_chassis_across_two_default_blocks(start_store):
     with require_success():
         store = start_store(9, "--memory", "128M")

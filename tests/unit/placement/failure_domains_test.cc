@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "base/planted_bug.h"
 #include "cluster/placement/layout.h"
 #include "cluster/placement/view.h"
 
@@ -50,6 +52,35 @@ TEST(FailureDomainsTest, SelectionSpansTwoDomainsWhileTwoHaveCandidates) {
   const FailureDomains domains({0, 0, 0, 0, 1, 1, 1, 1});
   EXPECT_EQ(select_ranks(domains, 3, {4, 5, 6}), (std::vector<uint32_t>{0, 1, 7}));
   EXPECT_EQ(select_ranks(domains, 3, {4, 5, 6, 7}), (std::vector<uint32_t>{0, 1, 2}));
+}
+
+/// Returns the number of shards whose copies share a chassis of eight ranks.
+uint32_t count_same_chassis_shards(const View& view) {
+  constexpr uint32_t kChassisSize = 8;
+  uint32_t count = 0;
+  for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+    const auto& [primary, backup, primary_since, state] = view.get_assignment(shard);
+    if (primary.node.value / kChassisSize == backup.node.value / kChassisSize) ++count;
+  }
+  return count;
+}
+
+TEST(FailureDomainsTest, ChassisThatSpansTwoDomainsGetsNoShardTwice) {
+  for (const std::string_view bug : {"neighbors_are_paired", ""}) {
+    planted_bug = bug;
+    View view = make_view(200, 25);
+    for (uint32_t rank = 3; rank < view.get_node_count(); rank += 10) {
+      view.apply_change({.evicted = {{rank}}});
+      complete_backfills(view);
+    }
+    EXPECT_EQ(count_same_chassis_shards(view) == 0, bug.empty());
+  }
+}
+
+// journal/bugs/core-chassis-straddles-default-blocks.md
+TEST(ExpectedFailureTest, FirstViewOfASmallStoreSeparatesNeighbors) {
+  const uint32_t shard_count = count_same_chassis_shards(make_view(72, 9));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shard_count, 0), "shard_count");
 }
 
 TEST(FailureDomainsTest, SuccessiveDomainLossesLoseNoShardAndKeepTheCopyCountsEven) {

@@ -66,6 +66,29 @@ TEST(DomainLossTest, BackupsLeaveTheirPrimarysDomainOnceOthersHaveRejoined) {
   expect_files(cluster, file_count);
 }
 
+TEST(DomainLossTest, RejoinedNodeGetsNoBackupOfItsNeighborInAnotherDomain) {
+  const auto count_shared_shards = [] {
+    TestCluster cluster(make_options(8, 2));
+    const View& view = cluster.get_node(kObserver).get_view();
+    for (int round = 0; round < 3; ++round) {
+      cluster.crash_and_evict({6});
+      cluster.restore_protection();
+      cluster.restart_node({6});
+      cluster.restore_protection();
+      cluster.run_for(60s);
+    }
+    EXPECT_GT(view.count_copies({6}), 24);
+    size_t count = 0;
+    for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+      const ShardAssignment& assignment = view.get_assignment(shard);
+      if (assignment.primary.node == NodeId{5} && assignment.backup.node == NodeId{6}) ++count;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_shared_shards(), 0);
+  EXPECT_GT(run_with_bug("neighbors_are_paired", count_shared_shards), 0);
+}
+
 /// Pauses the last of three domains, and returns whether the store recovers from the crash of
 /// another. `kObserver` is in the first.
 bool recovers_after_pause_and_crash(uint32_t domain_size, uint32_t crashed_domain,
