@@ -18,6 +18,7 @@ State: fixed
   | Invalidations, retrievals and size changes of the main mount | Each READ and WRITE there has an open file, which has a reference until they end |
   | Reads of `/proc` | Those that need a process's memory or its `execve` lock were on private threads, or are made only for a caller that waits for the daemon |
 - **Test:** `test_readahead_without_a_reference_to_its_inode` in `test_old_kernels.py`, with a write and with a truncate, in a guest with Linux 6.12.57.
-- **Cost:** a switch of threads for each update of a changed file on the read mount, and for each recall of an idle one. A truncate during such a readahead takes 3 s more.
+- **Cost:** a switch of threads for each update of a changed file on the read mount, and for each recall of an idle one. On a busy machine, three alternating runs showed no difference beyond
+  their spread: 645 to 832 µs for the remote unlink of a read file (563 to 759 before), and 899 to 923 µs for a write, sync and remote read (803 to 1,108). A truncate during such a readahead takes 3 s more.
   A reader in a race with a truncate gets `EIO` if no notifier thread runs for 3 s while the executor does.
 - **Failed attempts:** none was built. Failing each short READ of several pages at once would need no timeout, but the kernel's request does not show whether one page is a readahead.

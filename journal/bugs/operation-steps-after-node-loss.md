@@ -7,7 +7,7 @@ State: fixed
   `srun` still placed tasks on its dead mount.
 - **Cause:** Slurm removes a dead node from a `--no-kill` job, but the job's variables keep its first size. The wrapper of `srun` asked only whether a supervisor exists.
 - **Fix:** if a node does not confirm its data process, the wrapper asks Slurm for the job's nodes, lowers the node count, and excludes dead mounts where the step fits without them.
-  `up` and `run` count the remaining nodes too. A step without a size of its own keeps its task count, with `--overcommit`. Fewer tasks would balance
+  `up`, `run` and `doctor` count the remaining nodes too. A step without a size of its own keeps its task count, with `--overcommit`. Fewer tasks would balance
   better, but `srun worker $SLURM_NTASKS` has the old count in its arguments, and would omit work with exit code 0.
 - **Test:** `test_step_keeps_its_task_count_after_the_loss_of_a_node`, `test_store_starts_on_the_nodes_that_the_job_has_left` and
   `test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node` in `test_slurm_jobs.py`.

@@ -193,6 +193,17 @@ bool permits_slurm_component(std::string_view selection) {
   return names.contains("slurm") != is_negated;
 }
 
+void omit_lost_nodes(LaunchOptions& options) {
+  if (!options.uses_all_job_nodes || options.settings.min_node_count != 0 ||
+      get_initial_node_count() == 0 ||
+      (options.launcher != Launcher::kSlurm && options.launcher != Launcher::kMpi)) {
+    return;
+  }
+  const Result<std::vector<std::string>> names = query_node_names();
+  options.has_lost_nodes = names && names->size() < get_initial_node_count();
+  if (options.has_lost_nodes) options.settings.node_count = names->size();
+}
+
 std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
                                               const Address& launch_monitor,

@@ -49,6 +49,10 @@ struct LaunchOptions {
   std::string launcher_command;
 };
 
+/// Slurm removes a dead node from the job, but not from its variables. This lowers a default node
+/// count. With --min-nodes, the node keeps its rank.
+void omit_lost_nodes(LaunchOptions& options);
+
 /// Returns the commands that start `executable` as the daemons: one for each rank with the local
 /// launcher, and otherwise one for all. `step_nodes` replaces the node count.
 std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,

@@ -425,19 +425,6 @@ class MonitorProcess {
   int unanswered_search_count_ = 0;
 };
 
-/// Slurm removes a dead node from the job, but not from its variables. With --min-nodes, that node
-/// keeps its rank.
-void omit_lost_nodes(LaunchOptions& options) {
-  if (!options.uses_all_job_nodes || options.settings.min_node_count != 0 ||
-      get_initial_node_count() == 0 ||
-      (options.launcher != Launcher::kSlurm && options.launcher != Launcher::kMpi)) {
-    return;
-  }
-  const Result<std::vector<std::string>> names = query_node_names();
-  options.has_lost_nodes = names && names->size() < get_initial_node_count();
-  if (options.has_lost_nodes) options.settings.node_count = names->size();
-}
-
 /// Forks twice. Slurm may signal all descendants of the batch script, and SIGTERM makes srun kill
 /// the daemons.
 Status start_monitor_process(const LaunchOptions& options, MessagePipe owner) {

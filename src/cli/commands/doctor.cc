@@ -43,7 +43,8 @@ Finding make_failure(const Error& error, std::string fix) {
 }
 
 /// Runs the launcher's real command line, with daemons that only print their usage.
-Status try_launcher(const LaunchOptions& options) {
+Status try_launcher(LaunchOptions options) {
+  omit_lost_nodes(options);
   ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
   CommandLine command = make_launch_commands(options, executable, {"127.0.0.1", 1}).front();
   command.emplace_back("--help");
@@ -176,7 +177,9 @@ class ResourceChecks {
     const Result<NodeResources> resources = compute_resources();
     if (!resources) {
       return make_failure(resources.get_error(),
-                          "raise --memory, or request more memory for the job");
+                          resources.get_code() == ENOMEM
+                              ? "lower --memory, or raise that limit"
+                              : "raise --memory, or request more memory for the job");
     }
     const std::string description = format_size(resources->memory_bytes) + " for each daemon";
     const uint64_t host_bytes = measure_host_capacity("/")->memory_bytes;

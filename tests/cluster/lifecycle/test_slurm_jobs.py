@@ -80,6 +80,7 @@ def test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node(sta
 def test_store_starts_on_the_nodes_that_the_job_has_left(start_slurm, launcher):
     slurm = start_slurm(3)
     job = slurm.submit_job("--nodes=3", "--no-kill", script=f"""{WAIT}
+        [ {launcher} = mpi ] || mayfly doctor {OPTIONS} || exit
         mayfly run {OPTIONS} --launcher {launcher} -- sh -c 'echo hosts $MAYFLY_HOSTS.'""")
     lose_node(slurm, job, "node1")
     job.wait_for_output("mayfly: exit code 0")
