@@ -22,7 +22,8 @@ shared memory, the read mount and the mirror all ask it.
 
 The reply waits, not the request, since a request can have been in flight during the pause.
 
-Page reads, writes, truncates, syncs and closes do not wait: they hold page locks or delay writebacks that the round needs. A round that
+Page reads, writes, truncates, syncs and closes do not wait: they hold page locks or delay writebacks that the round needs. Other calls
+[hold the inode lock](bugs/mount-fallocate-blocks-catch-up.md), so the round tries one load of the size, and then raises it by a notification. A round that
 finishes no file for 5 s drops the pages of the remaining ones, so that one unavailable shard does not stop the node. Their sizes can
 then be old, which raises `SIGBUS` as for any unavailable page.
 

@@ -360,6 +360,19 @@ TEST_F(PageCacheTest, CatchUpAppliesTheChangesOfAnEvictionBeforeAndAfterTheRejoi
   EXPECT_EQ(kernel.size, 5 * page_size);
 }
 
+TEST_F(PageCacheTest, CatchUpRaisesTheSizeWhileTheKernelIgnoresLoads) {
+  cache.track_lease(local.get_membership());
+  map_pages(1);
+  cluster.pause_node({0});
+  simulation.run_for(10s);
+  write_remotely(full_size, Page(page_size, std::byte{'r'}));
+  cluster.resume_node({0});
+  kernel.ignored_load_count = SIZE_MAX;  // The reply to a `fallocate` waits for the catch-up.
+  local.run_task(cache.catch_up());
+  EXPECT_EQ(kernel.size, full_size + page_size);
+  kernel.ignored_load_count = 0;
+}
+
 TEST_F(PageCacheTest, ReadOnlyPagesAreDroppedWhenTheLeaseExpires) {
   look_up_file();
   const KernelFile file = open_file(/*is_read_write=*/false);

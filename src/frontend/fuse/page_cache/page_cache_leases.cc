@@ -9,6 +9,7 @@
 #include "frontend/fuse/mount/task_timeout.h"
 #include "frontend/fuse/page_cache/page_cache.h"
 #include "frontend/fuse/page_cache/unlocked_pages.h"
+#include "fs/api/client.h"
 
 namespace mayfly {
 namespace {
@@ -174,7 +175,16 @@ Task<Status> PageCache::update_missed_file(FileId file) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.measure_attributes(file));
   // A writer may have deferred the flush that changes the version.
   if (attributes.has_writer && is_file_open(file)) mark_outdated(file);
-  co_return co_await revalidate_file(attributes);
+  const FilePointer cached = find_file(file);
+  if (!cached) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool is_updated, co_await try_update(*cached, attributes));
+  if (is_updated) co_return {};
+  // A call whose reply waits for this round may hold the inode lock, and so prevent every load. An
+  // extension needs none, and a READ corrects a size that is too large.
+  CO_ASSIGN_OR_RETURN(const Attributes latest, co_await file_system_.measure_attributes(file));
+  CO_RETURN_IF_ERROR(co_await apply_external_write({file, latest.size, latest.size}));
+  executor_.spawn(discard_status(revalidate_file(latest)));  // The next `read` reports a failure.
+  co_return {};
 }
 
 }  // namespace mayfly
