@@ -41,6 +41,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The loss of a failure domain gets a node with many open files evicted repeatedly](bugs/core-domain-loss-evicts-readers.md)
 - [A store that is over 7/8 full keeps one copy of some shards after the loss of a default failure domain](bugs/core-domain-loss-exceeds-capacity.md)
 - [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
+- [A node with an MTU mismatch is evicted after about 21 s instead of 10 if it is sending a backlog](bugs/core-faulty-node-with-backlog-is-evicted-late.md)
 - [A disk that fills during re-protection stalls all writers of a half-empty store](bugs/core-full-disk-stalls-writers-during-reprotection.md)
 - [In a full store under repeated faults, resident memory exceeds `--memory`](bugs/core-full-store-exceeds-memory-limit.md)
 - [Small reads of a file that all nodes read go to one holder](bugs/core-hot-file-overloads-its-primary.md)
@@ -77,6 +78,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
 - [Nodes that extend an `O_RDWR` file in turn send a quadratic number of requests](bugs/mount-extending-closes-are-quadratic.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
+- [On Linux 6.1, `getcwd` gives `ENOENT` after an outage](bugs/mount-getcwd-fails-after-outage.md)
 - [A hidden `mkdir`, `mknod`, `symlink` or `link` gives `ESTALE` for a name to which another node has just moved a file](bugs/mount-hidden-call-on-moved-file.md)
 - [`link` from outside the daemon's PID namespace gives `ESTALE` while its source is being replaced](bugs/mount-hidden-link-gives-estale.md)
 - [Lookups from outside the daemon's PID namespace can keep a removed file's space for 10 s](bugs/mount-hidden-lookup-keeps-space.md)
@@ -95,7 +97,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Without the preload library, a `read` that fails after its first bytes returns their count](bugs/mount-plain-read-hides-error.md)
 - [A range lock can give `ENOLCK` or `EINVAL` on a node that only writes a file which other nodes extend](bugs/mount-range-lock-gives-enolck.md)
 - [A mapping of the read mount misses its own node's unsynced writes](bugs/mount-read-mount-mapping-misses-local-writes.md)
+- [A rewrite of a file that preloaded processes keep reading can stall for 60 s](bugs/mount-rewrite-beside-readers-stalls.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
+- [After a concurrent create, `/proc` shows a descriptor of an existing file as deleted](bugs/mount-shared-create-shows-deleted.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
 - [A store of the value that an outdated mapped page holds is lost before the other node's sync](bugs/mount-store-equals-outdated-byte-before-sync.md)
 - [An open with `O_TRUNC` hides a concurrent sync from mappings until its descriptor is used](bugs/mount-truncating-open-hides-concurrent-sync.md)
@@ -105,9 +109,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Operation
 
-- [After `SIGTERM` to all daemons, one once kept its mount for a minute](bugs/operation-daemon-outlasts-sigterm.md)
+- [After `SIGTERM` to all, the last daemon can wait for a minute](bugs/operation-daemon-outlasts-sigterm.md)
+- [Under strict overcommit, a daemon can stall on a host that is at its limit](bugs/operation-daemon-waits-at-commit-limit.md)
 - [On ext4 with `discard` and no journal, the exit of a full node takes minutes](bugs/operation-discard-delays-teardown.md)
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
+- [A bring-up in an emulated guest hung once, and so did `down` and `doctor`](bugs/operation-guest-bring-up-hangs.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
 - [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
@@ -149,6 +155,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly checkpoint` fails if a cut takes over 2 s](bugs/checkpoint-command-times-out.md)
 - [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
+- [A complete replacement of an earlier result counts as partial](bugs/checkpoint-complete-replacement-is-partial.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
 - [A resumed job gets `ENOENT` for a new entry in a directory of earlier results](bugs/checkpoint-create-misses-earlier-parent.md)
 - [A commit lacks a closed or committed file whose appender has died](bugs/checkpoint-dead-appender-drops-file.md)
@@ -176,6 +183,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The removal of a flag file was committed without the append before it](bugs/checkpoint-flag-removal-without-append.md)
 - [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
 - [In a full store, a commit replaced the only copy of a restored file](bugs/checkpoint-full-store-loses-restored-file.md)
+- [After 50,000 directories, the unlink of an intermediate skips a generation](bugs/checkpoint-full-table-skips-generation.md)
 - [A resumed job finds a result that its glob should have removed](bugs/checkpoint-glob-misses-restorable-result.md)
 - [A part that was overwritten and grew counted as a log](bugs/checkpoint-growing-part-counts-as-log.md)
 - [A result that changed during every copy was never saved](bugs/checkpoint-growing-result-is-never-saved.md)
@@ -183,6 +191,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart published an atomically renamed directory with `_SUCCESS` alone](bugs/checkpoint-half-directory-is-published.md)
 - [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
 - [A resumed job that opens a result with h5py's mode `a` replaces the earlier datasets](bugs/checkpoint-hdf5-append-replaces-result.md)
+- [A commit of many directories counts as a hung archive](bugs/checkpoint-healthy-archive-counts-as-hung.md)
 - [A writable descriptor that is never written blocks all commits](bugs/checkpoint-idle-descriptor-blocks-commits.md)
 - [An in-place job never got an added input after an attempt without a commit](bugs/checkpoint-in-place-job-loses-added-input.md)
 - [An in-place job without initial files in its checkpoint resumed with uncommitted ones](bugs/checkpoint-in-place-job-without-input-gets-uncommitted-files.md)
@@ -197,6 +206,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [No restart was possible if the commit had a file where the input had a directory](bugs/checkpoint-input-directory-blocks-restart.md)
 - [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
 - [A restart that was killed midway could not be repeated](bugs/checkpoint-killed-restart-is-not-repeatable.md)
+- [A checkpoint of a million files evicts each leader](bugs/checkpoint-large-directory-evicts-leaders.md)
 - [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
 - [A restart sets committed results aside if their name later gets another file type](bugs/checkpoint-later-file-hides-committed-directory.md)
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
@@ -206,6 +216,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
 - [Removed input returned if the launching host lacked the input's mount](bugs/checkpoint-login-host-restores-removed-input.md)
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
+- [More than 64 logs replace COMMAND's exit code with 123](bugs/checkpoint-many-logs-replace-exit-code.md)
 - [Many withheld results fail the resumed job, and equal names restore other directories](bugs/checkpoint-many-withheld-results-fail-resumed-job.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
@@ -215,7 +226,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job renames or removes a directory without its earlier results](bugs/checkpoint-moved-directory-lacks-earlier-results.md)
 - [A restart lacks an empty result directory that was renamed after the commit](bugs/checkpoint-moved-empty-result-directory-is-lost.md)
 - [The commit of a renamed open file made its restore fail](bugs/checkpoint-moved-file-link-fails-import.md)
+- [A project that is copied or moved after an orderly ending resumes without its results](bugs/checkpoint-moved-project-loses-results.md)
 - [A result that was moved away before the marker returns after a kill](bugs/checkpoint-moved-result-returns-after-commit.md)
+- [`mv` replaces an earlier result that it should have kept or moved into](bugs/checkpoint-mv-replaces-earlier-entry.md)
 - [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
 - [The report of an older attempt overrode the newer result list](bugs/checkpoint-older-report-overrides-result-list.md)
@@ -265,7 +278,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [No resumed attempt commits if each keeps its own log open](bugs/checkpoint-restored-log-is-sibling-part.md)
 - [A thread gets `ENOENT` for an earlier result while the main thread creates a file](bugs/checkpoint-restored-result-is-missing-in-thread.md)
 - [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
+- [A result of an attempt without a commit returns two attempts later](bugs/checkpoint-result-of-uncommitted-attempt-returns.md)
 - [A result that is open at a second commit is restored in an older version](bugs/checkpoint-result-open-at-second-commit-is-not-withheld.md)
+- [Replacing an earlier result by a directory, or the reverse, fails every later attempt](bugs/checkpoint-result-replaced-by-other-type.md)
+- [A resumed job that has no task left exits with 123](bugs/checkpoint-resumed-job-without-new-results-fails.md)
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
 - [A result that returns with its size and mtime is never restored again](bugs/checkpoint-returned-result-is-not-restored.md)
@@ -279,10 +295,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A program that rotated its checkpoints and logged got exit code 123](bugs/checkpoint-rotation-replaces-exit-code.md)
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
 - [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)
+- [Two stage-outs with one archive directory each restore the results of both](bugs/checkpoint-shared-archive-restores-foreign-results.md)
 - [A marker was committed without the records of a dead or shared descriptor](bugs/checkpoint-shortened-file-loses-records.md)
+- [The stage-out of one file is restored as a directory](bugs/checkpoint-single-file-result-becomes-directory.md)
 - [`mayfly stage-out` in a resumed job destroyed an appended result](bugs/checkpoint-stage-out-command-destroys-result.md)
+- [`mayfly stage-out` in a resumed job omits the earlier results](bugs/checkpoint-stage-out-command-omits-earlier-results.md)
 - [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
 - [A resumed job replaced a result by the unchanged input](bugs/checkpoint-staged-input-reverts-result.md)
+- [A result that was staged out by a command and then removed returns after a restart](bugs/checkpoint-staged-out-result-returns.md)
 - [A paused daemon commits half a generation as declared](bugs/checkpoint-stale-declaration-commits-later-state.md)
 - [A full archive deleted a restored file that the committed marker needed](bugs/checkpoint-stale-retained-file-is-freed.md)
 - [The rename that publishes a generation is not committed after a status file was rewritten](bugs/checkpoint-status-file-hides-directory-rename.md)
@@ -312,6 +332,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A preloaded unlink in an unreachable directory gave `EIO` only after two timeouts](bugs/client-announced-call-waits-twice.md)
 - [A resumed job's shorter result was partial if a preloaded process had created it with `O_TRUNC` and renamed it](bugs/client-announced-create-loses-truncation.md)
 - [With `--write-behind`, an append succeeded after a deferred write had failed](bugs/client-append-after-failed-write.md)
+- [The node's block cache counted as the memory of each worker](bugs/client-block-cache-counts-as-worker-memory.md)
 - [`mayfly_close` in a child closed an unrelated descriptor](bugs/client-c-api-closes-other-file.md)
 - [After `mayfly_close`, an idle child kept the file from being staged out](bugs/client-c-api-file-open-in-child.md)
 - [Under the preload library, calls of the C API that needed the mount failed](bugs/client-c-api-under-preload.md)
@@ -337,6 +358,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The kernel reported wrong names after a process's own `rename`, `unlink` or `rmdir`](bugs/client-kernel-names-stale.md)
 - [A killed child that had mapped an inherited descriptor left a half file that counted as closed](bugs/client-killed-child-mapper.md)
 - [The death of a writer with only a mapping went unseen if it had just started threads](bugs/client-killed-mapper-is-reaped-early.md)
+- [Before Linux 6.15, the half file of a killed preloaded mapper counted as complete](bugs/client-killed-preloaded-mapper.md)
 - [A killed child of `fork` and `exec` can make its parent's complete mapped file partial](bugs/client-killed-subprocess-of-mapper.md)
 - [A killed writer's half file had no warning if it had synced and then forked](bugs/client-killed-writer-unmarked-after-fork.md)
 - [A file that the last node had closed itself counted as unconfirmed](bugs/client-last-node-close-unconfirmed.md)
@@ -350,8 +372,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An appending `writev` of many buffers was torn whenever the preload library left it to FUSE](bugs/client-long-writev.md)
 - [The death of a mapper whose main thread has exited goes unnoticed](bugs/client-mapper-without-main-thread.md)
 - [After an eviction, `pread` returned bytes that the same process had overwritten](bugs/client-mirror-hides-own-writes.md)
+- [`mmap` gave `ENFILE` while another thread forked](bugs/client-mmap-fails-beside-move.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
+- [Without a lease, each move off the read mount waited for two timeouts](bugs/client-moves-multiply-io-timeout.md)
 - [A preloaded create hung after a change of the mount table](bugs/client-nested-scope-deadlocks.md)
 - [A surviving rank's close hid a dead node's half slab of a shared file](bugs/client-other-rank-clears-lost-writer.md)
 - [One rank's close hid that another rank of a dead node had the file open](bugs/client-other-rank-hides-node-death.md)
@@ -360,6 +384,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Under the preload library, a `read` into an outdated mapped page could be dropped](bugs/client-preloaded-read-into-mapping-is-not-stored.md)
 - [Under the preload library, a `read` did not revalidate mappings](bugs/client-preloaded-read-leaves-mapping-stale.md)
 - [A preloaded `stat` or `read` showed a change that the caller's mapping lacked](bugs/client-preloaded-stat-skips-mapping-update.md)
+- [Five calls through libc gave other results on the read mount](bugs/client-read-mount-changes-libc-calls.md)
 - [A read from a shared descriptor of the read mount into a mapping was dropped](bugs/client-read-mount-read-into-mapping-dropped.md)
 - [A `read` at the end of a file moved a shared offset](bugs/client-read-moves-shared-offset.md)
 - [Preloaded programs changed files through a read-only bind mount](bugs/client-read-only-bind-mount-ignored.md)
@@ -518,6 +543,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A write beyond the end turns another node's closed bytes into zeros](bugs/mount-extending-write-zeroes-remote-bytes.md)
 - [`msync` dropped stores into a range that another node had added with a truncate or an `fsync`](bugs/mount-extension-drops-mapped-stores.md)
 - [One failed writeback makes a whole file unreadable, with its closed data](bugs/mount-failed-writeback-makes-file-unreadable.md)
+- [A `fallocate` that spanned a pause stalled its node for 10 s, and left a mapping's size old](bugs/mount-fallocate-blocks-catch-up.md)
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
 - [A `pread` under a revoked lock is short, and no call reports an error](bugs/mount-fenced-read-is-short.md)
@@ -604,6 +630,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The last node reads the bytes from before an acknowledged write of the crashed node](bugs/mount-survivor-reads-stale-pages.md)
 - [`fsync` of a mapped file never returned while its node had the file open on the read mount](bugs/mount-sync-waits-for-read-mount.md)
 - [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
+- [`truncate` and an `open` on the same node blocked each other for 5 to 45 s](bugs/mount-truncate-beside-open-stalls.md)
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
 - [Before Enterprise Linux 8.10, a file that is open could show its old bytes after `O_TRUNC`](bugs/mount-truncating-open-keeps-pages.md)
@@ -677,14 +704,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly run` and `down` exited with 0 although a paused node kept its daemon, mount and data](bugs/operation-run-succeeds-without-teardown.md)
 - [The daemons ended a job whose launching host was silent for `--silence-timeout` while its workers computed](bugs/operation-silent-host-ends-computing-job.md)
 - [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
+- [Six uses of Slurm that the manual describes failed](bugs/operation-slurm-commands-of-the-manual.md)
 - [A step with over 1,000 arguments lost exported functions, and did not find a program in its directory](bugs/operation-srun-long-command-loses-environment.md)
 - [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
 - [A step with a closed standard stream or a reset `PATH` failed in the wrapper of `srun`](bugs/operation-srun-wrapper-fails-healthy-steps.md)
 - [Bring-up refused `ulimit -v` and `-d` under which the job had worked](bugs/operation-stack-limit-refuses-working-job.md)
 - [A step that outlives the store is not checked for lost nodes, and runs no epilog](bugs/operation-step-outlives-its-epilog.md)
 - [A step that had lost a node exited with 0, so the job succeeded without that node's results](bugs/operation-step-that-lost-a-node-succeeds.md)
+- [After a node's death, a repeated `srun` and a second store never started](bugs/operation-steps-after-node-loss.md)
 - [With `vm.overcommit_memory=2`, plain writes aborted the daemons](bugs/operation-strict-overcommit-aborts-daemons.md)
 - [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)
+- [A job that COMMAND submitted used the first job's store](bugs/operation-submitted-job-takes-store.md)
 - [A worker on a rebooted node wrote to the local disk if `--mount` was a symlink](bugs/operation-symlinked-mount-defeats-check.md)
 - [Teardown left a dead mount if `--mount` was a link to another file system](bugs/operation-symlinked-mount-stays.md)
 - [Teardown deleted logs that were in `--state-dir` before the store](bugs/operation-teardown-deletes-earlier-logs.md)
@@ -746,6 +776,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a daemon's crash, write-protected archive directories stayed writable](bugs/staging-crash-leaves-directory-writable.md)
 - [`recover` brings back deleted files that a dead node had saved](bugs/staging-dead-node-keeps-deleted-files.md)
 - [A restart left out an input whose writer had died](bugs/staging-dead-writer-drops-staged-in-file.md)
+- [A dead node's precopies of deleted files outlast the next commit](bugs/staging-deleted-precopies-outlast-commit.md)
 - [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
 - [The copy of a committed file within the archive ignored `--archive-bandwidth`](bugs/staging-duplicate-ignores-bandwidth.md)
 - [Results in a directory that has stayed empty are never precopied](bugs/staging-empty-directory-is-never-saved.md)
@@ -794,6 +825,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One node's read-only archive mount cost its share of the results](bugs/staging-read-only-archive-on-one-node.md)
 - [Recovery deleted the committed checkpoint through a symlink](bugs/staging-recovery-deletes-through-symlink.md)
 - [A recovery kept the mode and mtime of an older file with equal contents](bugs/staging-recovery-keeps-old-mode.md)
+- [A recovery publishes removed directories of a dead node](bugs/staging-recovery-restores-removed-directories.md)
 - [`recover --replace` put a stale precopy over the version that the final stage-out had published](bugs/staging-recovery-reverts-published-result.md)
 - [A staging command that failed early left the previous night's report](bugs/staging-refused-command-keeps-old-report.md)
 - [A removed read-only result directory fails every restart and recovery](bugs/staging-removed-read-only-directory-blocks-recovery.md)
@@ -804,6 +836,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A result that was replaced during its copy lost its earlier precopy](bugs/staging-replaced-result-loses-precopy.md)
 - [A resumed job's report carries the lines of a failed job with another checkpoint](bugs/staging-report-carries-unfinished-job.md)
 - [A resumed job's report carried the lines of an unrelated job](bugs/staging-report-carries-unrelated-job.md)
+- [The merge of a report is quadratic in the number of results](bugs/staging-report-merge-is-quadratic.md)
 - [A resumed job's report omits results that COMMAND staged out and removed](bugs/staging-report-omits-staged-out-and-removed-files.md)
 - [The report or the checksum list replaced a result with the same path](bugs/staging-report-replaces-result.md)
 - [The final stage-out replaced the checkpoint of its own job](bugs/staging-result-replaces-checkpoint.md)
@@ -914,6 +947,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Signals to a job](job-signals.md)
 - [The kernel's size of an open file](kernel-size.md)
 - [Files whose writer died before closing them](killed-writers.md)
+- [Checkpoints of millions of entries](large-checkpoints.md)
 - [Calls on the last node](last-node.md)
 - [The death of the launching host](launcher-loss.md)
 - [Keeping 1,000 nodes from overloading their leader](leader-overload.md)

@@ -47,12 +47,19 @@ Independent testers (models) saw these once, or read them in the source. None ha
   [a moved checkpoint](bugs/checkpoint-moved-checkpoint-keeps-stale-link.md).
 - Stores into mappings were lost in the cached mode, also on Linux 6.12; no details survive. Six processes on three nodes then mixed stores
   into disjoint rows with writes, reads, syncs, reopens, remappings, extensions and changes of attributes. 16 runs on Linux 7.3 and 12 on 6.12 lost nothing.
-- h5py reported a truncated file when writers contended under `--write-behind`; no control was run.
-- A job that was begun by release 0.1.0 and is resumed with another `--report` path does not report the earlier results.
-- A withheld result that the user moves into place does not enter the report.
 - With a load average near 190, `guest_nfs_drain.py` once never committed its first checkpoint: a node's `open` of a new file in the archive kept
   giving `ENOENT`. A cached negative entry behind [a coarse change attribute](nfs-caches.md) would fit. In the same run the guest that patches its
   kernel did not end within 500 s. Both passed on a quieter machine.
 - After a rolling restart of three of four nodes, on a loaded machine, the store was full at 62% of its capacity 20 s later. Four repetitions reached 80%.
 - Under the preload library, on Linux 5.10 an `mmap` under a write lease gives `ENODEV`.
-- `rm -r` through a symlink that leaves the staged tree removes files of the archive, as it would there.
+- `SEEK_END` once gave a size beyond the end after racing opens with `O_TRUNC`.
+- A node that dies before its next poll may forget recreated results.
+- When all disks fill early, nodes keep handing primaries to each other. Above 80% full, load causes 25 view changes a second.
+- 750 daemons of 64 MiB stall for 11 s on the shared checkpoint. Every open file is polled each 250 ms.
+- A remote append stalls for 5 s while a last page sits in a pipe.
+- `copy_file_range` from the read mount may give `EXDEV` on Linux 4.18.
+- A stage-out in place keeps files that the job has deleted, such as zarr's erased chunks, and copies symlinks into discarded directories. It names neither.
+- For an ordinary user, `x/../f` works although `x` has mode 0.
+- A stage-out once blamed a healthy archive for aborted daemons.
+- A slow migration may give `ENOSPC`, a slow `scontrol` may skip the site's `SrunProlog`, and UCX's relocation mode may bypass the library's `mmap`.
+- Without the preload library, a shell's `cd` down 300 levels takes over 100 s.

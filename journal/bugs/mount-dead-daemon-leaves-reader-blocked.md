@@ -6,7 +6,6 @@ State: open
 - **Symptom:** it needs a mount without root or fusectl. On Linux 7.3 without fusectl, a cut-off node with a dirty mapping was
   killed. Two of its threads stayed in `fuse_reverse_inval_inode`, waiting for a page lock. `umount --lazy` stayed in
   `fuse_kill_sb_anon`, and every later `sync` on the host hung.
-  The two cases that stay open have not been observed.
 - **Cause:** the invalidating thread waits for a page lock and keeps the device open, and nothing can abort
   the connection.
 - **Fix:** for notifications. Their threads have only a clone of the device, so the daemon's exit releases the device that has read the requests, and
