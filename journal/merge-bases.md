@@ -17,8 +17,8 @@ full: with 11.8 MB on daemons of 400 MiB. The daemon cannot see which pages are 
 | Drop a page before its copy is discarded | Everything | Rejected unbuilt: beyond the limit, it would replace an error by the [silent loss of pinned pages](bugs/mount-pinned-pages-dropped.md), also for slabs that share no page |
 | Copies on the SSD | Everything, unless `--disk` is 0 | Not built: each page of a shared mapping would be written once more |
 
-The first mapper does not know of the second. So a node's first `O_RDWR` open of a file with other writers has them compare their pages
-with the store, which still has the bases, and keep copies. Announcing at the first page fault would spare programs without
+The first mapper does not know of the second. So a node's first `O_RDWR` open of a file with other writers has them copy their bases
+from the store, which still has them, and waits for up to 5 s. It [first used the request for writebacks](bugs/mount-open-waits-for-remote-writebacks.md). Announcing at the first page fault would spare programs without
 mappings that round, but the fault holds a page lock for which another node's sync can be waiting. From Linux 6.16 a write-only open
 sends no such request, and a mapper learns of it at its next `stat`, `read` or lock.
 

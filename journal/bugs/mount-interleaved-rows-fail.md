@@ -11,7 +11,7 @@ State: fixed
   write keeps its copies in client memory, and a node's first `O_RDWR` open tells the earlier mappers so. See [the design](../merge-bases.md).
 - **Test:** `test_interleaved_rows_of_two_nodes_merge` and `test_rows_merge_into_pages_that_were_read_before_the_second_open` in
   `tests/cluster/page_cache/test_page_records.py`; `tests/unit/fuse/shared_bases_test.cc`.
-- **Cost:** up to a quarter of the RAM tier while such a file is mapped and the store has space. From Linux 6.16, that open costs the
-  round of calls that older kernels already had.
+- **Cost:** up to a quarter of the RAM tier while such a file is mapped and the store has space. From Linux 6.16, that open costs a
+  round of calls, as it already did on older kernels.
 - **Failed attempts:** none built.
 - **What remains:** [overwriting more than the copies hold](mount-large-interleaved-overwrite-fails.md).

@@ -33,7 +33,7 @@ std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, co
   const NodeContext& context = shard.get_context();
   // The kernel's size also concerns a write-only descriptor: it resolves a lock from SEEK_END.
   Users nodes = action == MountAction::kApplyChanges ? inode.writers : list_reading_writers(inode);
-  if (action != MountAction::kWriteBack) {
+  if (action != MountAction::kWriteBack && action != MountAction::kAnnounceWriter) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
     if (!is_bug_planted("granted_reader_not_updated")) {
       std::ranges::copy(shard.get_holders().select_holders(file, RecallScope::kReader),

@@ -8,7 +8,7 @@ import random
 
 import pytest
 
-from support.posix import CACHE_MODES, CACHED_MODE, MIB, map_file, open_descriptor
+from support.posix import CACHE_MODES, CACHED_MODE, KERNEL_VERSION, MIB, map_file, open_descriptor
 
 # A daemon with 256 MiB has records for about 230 MiB, and copies of less than 1 MiB.
 SCANNED_SIZE = 400 * MIB
@@ -105,3 +105,18 @@ def test_interleaved_rows_merge_beyond_the_copies(start_store, request):
         late.flush()
         early.flush()
     assert (third / "array").read_bytes()[:3] == expected
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 16), reason="an open collects the stores of munmap")
+def test_open_waits_for_no_writeback_of_another_node(start_store):
+    """The kernel may write a page back at any time, so one unwritten page of five suffices."""
+    first, second, third = start_store(3).mounts
+
+    def read_beside_dirty_page(name):
+        (third / name).write_bytes(b"old")
+        with map_file(first / name) as early:
+            early[:] = b"new"
+            with open_descriptor(second / name, os.O_RDWR) as descriptor:
+                return os.pread(descriptor, 3, 0)
+
+    assert b"old" in map(read_beside_dirty_page, "abcde")

@@ -140,9 +140,11 @@ class SessionServer final : public FuseServer {
   }
 
   Task<MountState> update_mounts(MountUpdate update) {
-    // After a failure, a merge that lacks its copy fails.
-    if (update.action == MountAction::kWriteBack && !update.may_be_inode_locked)
-      std::ignore = co_await page_cache_.prepare_for_remote_writer(update.file);
+    if (update.action == MountAction::kAnnounceWriter ||
+        (update.action == MountAction::kWriteBack && !update.may_be_inode_locked)) {
+      co_await page_cache_.prepare_for_remote_writer(update.file);
+    }
+    if (update.action == MountAction::kAnnounceWriter) co_return {};
     const bool has_read_nodes = read_mount_ && co_await read_mount_->update_mount(update);
     MountState state = co_await page_cache_.update_mount(update);
     state.has_readers |= has_read_nodes;

@@ -355,9 +355,11 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
     added = co_await locks_from_end_->add_hidden_opener(file.id);
   const bool may_have_remote_writer =
       file.is_writable ? opened.attributes.has_several_writers : opened.attributes.has_writer;
-  // That request also tells the other nodes' mappings of this writer.
-  if (added && may_have_remote_writer && (does_munmap_queue_writebacks() || is_first_read_write))
+  if (added && may_have_remote_writer && does_munmap_queue_writebacks()) {
     added = co_await collect_unmapped_stores(file, flags);
+  } else if (added && may_have_remote_writer && is_first_read_write) {
+    added = co_await file_system_.update_mounts(file.id, MountAction::kAnnounceWriter);
+  }
   if (write_calls_ != nullptr) write_calls_->add_handle(file, opened.attributes.size, is_empty);
   if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);
   if (has_emptied_file) writers_.record_emptying(file.handle);

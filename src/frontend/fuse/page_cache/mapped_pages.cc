@@ -370,6 +370,34 @@ Task<> MappedPages::remove_retired_segments() {
   is_removing_segments_ = false;
 }
 
+Task<Status> MappedPages::copy_resident_bases(FileId file) {
+  const std::shared_ptr<MappedFile> mapped = find_file(file);
+  for (const FileRange& range : served_pages_.list_resident_ranges({file, 0, kMaxFileSize})) {
+    for (uint64_t begin = range.begin; begin < range.end; begin += kBatchSize) {
+      const uint64_t end = std::min(begin + kBatchSize, range.end);
+      co_await sleep_for(1us);  // Batches without a read must not occupy the executor.
+      // `remove_file` waits for this lock, so the handle stays open.
+      const Credit lock = co_await mapped->recovery_mutex.acquire(1);
+      if (mapped->handles.empty() || shared_bases_.is_full()) co_return {};
+      std::optional<ReadResult> data;
+      for (uint64_t offset = begin; offset < end; offset += get_page_size()) {
+        const std::optional<uint64_t> checksum = served_pages_.find_checksum(file, offset);
+        if (!checksum || served_pages_.is_zero_checksum(*checksum)) continue;
+        std::optional<Page> base = find_base_copy(file, offset, *checksum);
+        if (!base && !data) {
+          CO_ASSIGN_OR_RETURN(data, co_await file_system_.read_for_comparison(
+                                        mapped->handles.front().handle, begin, end - begin));
+        }
+        if (!base) base = copy_page(*data, offset);
+        // A writeback or a READ may have changed the base meanwhile, and has then copied it.
+        if (served_pages_.find_checksum(file, offset) == hash_page(*base))
+          copy_shared_base(file, offset, *base);
+      }
+    }
+  }
+  co_return {};
+}
+
 /// `contents` is the recorded base of the page at `offset`.
 void MappedPages::copy_shared_base(FileId file, uint64_t offset, PageView contents) {
   if (!shared_bases_.contains_file(file)) return;

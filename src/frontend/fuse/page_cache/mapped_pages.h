@@ -96,6 +96,10 @@ class MappedPages {
     if (files_.contains(file)) shared_bases_.add_file(file);
   }
 
+  /// Follows `mark_shared`. Copies the bases of the pages that the kernel may have, while there is
+  /// space.
+  Task<Status> copy_resident_bases(FileId file);
+
   /// Recovers the dropped pages in `range`, and returns its file's outcome since the previous call.
   Task<Recovery> recover_range(FileRange range);
 

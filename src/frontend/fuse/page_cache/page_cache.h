@@ -181,9 +181,9 @@ class PageCache {
   /// Serves `UpdateMount`.
   Task<MountState> update_mount(MountUpdate update);
 
-  /// Precedes `MountAction::kWriteBack`, which another node's open sends. If that node writes
-  /// `file`, this copies the bases of the mapped pages while the store still has them.
-  Task<Status> prepare_for_remote_writer(FileId file);
+  /// Serves `MountAction::kAnnounceWriter`. If another node writes `file`, this copies the bases of
+  /// the mapped pages while the store still has them. It waits for no page and no writeback.
+  Task<> prepare_for_remote_writer(FileId file);
 
   /// Updates other nodes' mounts after a pending truncate or `fallocate` has brought `file` to
   /// `size`.

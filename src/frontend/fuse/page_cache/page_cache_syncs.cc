@@ -2,7 +2,9 @@
 // metadata/files/mount_updates.h.
 
 #include "base/kernel_version.h"
+#include "frontend/fuse/mount/task_timeout.h"
 #include "frontend/fuse/page_cache/page_cache.h"
+#include "fs/api/client.h"
 
 namespace mayfly {
 
@@ -41,16 +43,17 @@ Task<MountState> PageCache::update_mount(MountUpdate update) {
   co_return state;
 }
 
-Task<Status> PageCache::prepare_for_remote_writer(FileId file) {
-  if (!mapped_pages_.is_unshared(file)) co_return {};
-  const FilePointer cached = files_.at(file);
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
-  if (!attributes.has_several_writers) co_return {};
-  const Credit lock = co_await cached->lock_updates();
-  if (!mapped_pages_.is_unshared(file)) co_return {};
+// After a failure, or ahead of the copying, a merge that lacks its copy fails.
+Task<> PageCache::prepare_for_remote_writer(FileId file) {
+  // A large mapping or a slow link must not block the other node's open.
+  constexpr Duration kCopyTimeout = 5s;
+  if (!mapped_pages_.is_unshared(file)) co_return;
+  const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+  if (!attributes || !attributes->has_several_writers || !mapped_pages_.is_unshared(file))
+    co_return;
   mapped_pages_.mark_shared(file);
-  if (!may_be_mapped(file)) co_return {};
-  co_return co_await mapped_pages_.drop_stale_pages({file, 0, kMaxFileSize});
+  co_await wait_with_timeout(executor_, discard_status(mapped_pages_.copy_resident_bases(file)),
+                             kCopyTimeout);
 }
 
 /// Sends no request unless the file has been truncated, or a mapped page must be compared.

@@ -26,6 +26,9 @@ class SharedBases {
   void remove_file(FileId file);
   bool contains_file(FileId file) const { return files_.contains(file); }
 
+  /// Returns whether the next new copy would replace the oldest.
+  bool is_full() const { return bases_.size() >= capacity_ && (!charge_ || !may_grow_); }
+
   /// Replaces the copy of the page at `offset` of an added `file`.
   void update_base(FileId file, uint64_t offset, uint64_t checksum, PageView contents);
 
