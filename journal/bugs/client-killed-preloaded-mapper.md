@@ -6,11 +6,13 @@ State: fixed
 - **Symptom:** after `mmap`, `close`, stores and `SIGKILL`, the file got its name without a warning.
 - **Cause:** the daemon asked /proc for the exit status, which is gone once the process is reaped.
 - **Fix:** the library already listed its writable mappings in its session. It now also follows `mremap`, and announces an exit or
-  `execve`. A listed mapping of a process that has gone without that announcement means a kill. The daemon checks at the session's end
-  and at the file's release, whichever comes first, and marks the file if it has unsynced stores.
+  `execve`. A listed mapping of a process that has gone without that announcement means a kill. A writeback
+  marks the file if it follows that kill, and precedes the release of the process's handle.
 - **Test:** `tests/cluster/page_cache/test_old_kernels.py::test_killed_preloaded_mapper_is_detected_on_an_old_kernel`.
 - **Cost:** version 9 of the client protocol. If such a process is reaped first, its termination or its exit through an inline system
   call counts as a crash. A FLUSH at its death still shows the signal, so that does not concern Python, which keeps a descriptor.
-- **Failed attempts:** reasoned and rejected. Probing every reporting process at each writeback would cost a system call for each worker.
-  Discarding the evidence at any release without unsynced stores loses it, since the release of the closed descriptor can precede
+- **Failed attempts:** to spare a probe of each such process at each writeback, the first version marked any file with unsynced stores at the
+  session's end. An independent tester (a model) showed that a terminated reader then made another process's result partial: see
+  `test_killed_reader_of_a_mapping_marks_nothing` in `tests/cluster/staging/test_killed_writers.py`.
+  Discarding the evidence at any release would lose it, since the release of the closed descriptor can precede
   the dying process's writebacks.

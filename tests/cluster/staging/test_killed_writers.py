@@ -121,6 +121,24 @@ def kill_child_beside_synced_mapping():
     mapping.flush()
     run_child(die)
 
+def kill_reader_beside_unsynced_stores():
+    descriptor = write(os.O_RDWR)
+    mapped, stored = os.pipe(), os.pipe()
+    if (reader := os.fork()) == 0:
+        os.close(descriptor)
+        descriptor = os.open(path, os.O_RDWR)
+        ctypes.CDLL(None).mmap(None, 4, 3, mmap.MAP_SHARED, descriptor, None)
+        os.close(descriptor)
+        os.write(mapped[1], b"x")
+        os.read(stored[0], 1)
+        die()
+    os.read(mapped[0], 1)
+    with mmap.mmap(descriptor, 4) as mapping:
+        mapping.write(b"x")
+    os.write(stored[1], b"x")
+    os.waitpid(reader, 0)
+    os.close(descriptor)
+
 def resize_after_kill(resize):
     run_child(lambda: (write(), die()))
     resize(create())
@@ -224,6 +242,7 @@ SEPARATE = {
     "reaped_fork": lambda: reap_subprocess_beside_mapping("sleep 2; ", os.getpid),
     "late_execve": lambda: reap_subprocess_beside_mapping(
         "", lambda: (os.closerange(3, 64), time.sleep(0.7))),
+    "killed_reader": kill_reader_beside_unsynced_stores,
     "mapping_after_execve": store_after_execve,
 }
 # Such a process is not known to have written, so only its crash marks the file.
@@ -573,6 +592,11 @@ def test_killed_child_of_a_mapper_is_detected(store, tmp_path, name, number, opt
 @pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="a pidfd lacks the exit status")
 def test_killed_child_whose_library_reports_its_mapping_is_detected(store, tmp_path):
     assert is_case_partial(store, tmp_path, "second_mapping_of_child", signal.SIGKILL)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_killed_reader_of_a_mapping_marks_nothing(store, tmp_path, number):
+    assert not is_case_partial(store, tmp_path, "killed_reader", number)
 
 
 @pytest.mark.parametrize("name", ["vfork", "fork", "reaped_fork", pytest.param(

@@ -32,19 +32,15 @@ auto WriterProcesses::find_session(pid_t process, const ipc::MappedFileTable* ta
   return found != sessions_.end() && found->second.mapped_files == table ? &found->second : nullptr;
 }
 
-auto WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFileTable& table)
-    -> Task<std::vector<std::pair<FileId, ThreadState>>> {
-  std::vector<std::pair<FileId, ThreadState>> partial_files;
+Task<> WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) {
   for (const std::atomic<uint64_t>& entry : table.files) {
     const FileId file = {entry};
-    if (find_session(process, &table) == nullptr) co_return partial_files;
+    if (find_session(process, &table) == nullptr) co_return;
     if (get_handles(file).empty()) continue;
-    const ThreadState state = co_await take_killed_client(file, process);
-    const std::vector<Handle*> handles = get_handles(file);
-    if (!is_killed(state) || handles.empty()) continue;
-    if (std::ranges::any_of(handles, &Handle::has_unsynced_writeback)) {
-      partial_files.emplace_back(file, state);
-    } else {
+    const ThreadState state = co_await read_client_state(file, process);
+    const ClientSession* const session = find_session(process, &table);
+    if (is_killed(state) && session != nullptr && session->has_unsettled_mapping(file) &&
+        !get_handles(file).empty()) {
       killed_clients_[{file, process}] = state;
     }
   }
@@ -52,14 +48,16 @@ auto WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFileTa
     if (session->mapper.use_count() == 1) mapper_probes_.erase(process);
     sessions_.erase(process);
   }
-  co_return partial_files;
 }
 
-/// For a `process` whose session reports a mapping, and no exit.
-Task<ThreadState> WriterProcesses::read_session_state(pid_t process) {
-  ThreadState state = sessions_.at(process).exit_state;
+/// Returns the state of `process` if its session reports a mapping of `file`, and no exit.
+Task<ThreadState> WriterProcesses::read_client_state(FileId file, pid_t process) {
+  const auto session = sessions_.find(process);
+  if (session == sessions_.end() || !session->second.has_unsettled_mapping(file))
+    co_return ThreadState::kUnknown;
+  ThreadState state = session->second.exit_state;
   if (state != ThreadState::kUnknown) co_return state;
-  std::shared_ptr<const MapperProbe> mapper = sessions_.at(process).mapper;
+  std::shared_ptr<const MapperProbe> mapper = session->second.mapper;
   co_await RunUnlocked([&] {
     state = mapper ? mapper->read_mapper_state() : MapperProbe(process, false).read_mapper_state();
     // Before Linux 6.15 the signal is unknown by now.
@@ -71,18 +69,15 @@ Task<ThreadState> WriterProcesses::read_session_state(pid_t process) {
 
 /// Returns, once, a killed state if `process` has died while its session reported `file`.
 Task<ThreadState> WriterProcesses::take_killed_client(FileId file, pid_t process) {
-  const auto found = sessions_.find(process);
-  if (found != sessions_.end() && found->second.has_unsettled_mapping(file)) {
-    const ipc::MappedFileTable* const table = found->second.mapped_files;
-    const ThreadState state = co_await read_session_state(process);
-    // The process may have unmapped the file, or begun a normal exit, before it ended.
-    ClientSession* const session = find_session(process, table);
-    if (is_killed(state) && session != nullptr && session->has_unsettled_mapping(file)) {
-      session->settled_files.insert(file);
-      co_return state;
-    }
-  }
+  const ThreadState state = co_await read_client_state(file, process);
   const auto ended = killed_clients_.extract({file, process});
+  // The process may have unmapped the file, or begun a normal exit, before it ended.
+  if (const auto session = sessions_.find(process); session != sessions_.end() &&
+                                                    (is_killed(state) || ended) &&
+                                                    session->second.has_unsettled_mapping(file)) {
+    session->second.settled_files.insert(file);
+    if (!ended) co_return state;
+  }
   co_return ended ? ended.mapped() : ThreadState::kUnknown;
 }
 
@@ -96,27 +91,14 @@ ThreadState WriterProcesses::take_ended_clients(FileId file) {
   return worst_state;
 }
 
-Task<ThreadState> WriterProcesses::take_killed_mapper_at_release(FileHandle handle) {
-  ThreadState worst_state = ThreadState::kUnknown;
+Task<> WriterProcesses::forget_killed_opener(FileHandle handle) {
   const Handle* const found = find_handle(handle);
-  if (found == nullptr || !found->is_mappable) co_return worst_state;
-  const FileId file = found->file;
-  if (!found->has_unsynced_writeback) {
-    // The writebacks of a mapping precede the release of its handle, so none of them can follow.
-    const auto is_sibling = [&](const Handle* other) {
-      return other != found && other->is_mappable && other->opener == found->opener;
-    };
-    if (std::ranges::none_of(get_handles(file), is_sibling))
-      co_await take_killed_client(file, found->opener);
-    co_return worst_state;
-  }
-  std::vector<pid_t> processes;
-  for (const auto& [process, session] : sessions_) {
-    if (session.has_unsettled_mapping(file)) processes.push_back(process);
-  }
-  for (const pid_t process : processes)
-    worst_state = std::max(worst_state, co_await take_killed_client(file, process));
-  co_return std::max(worst_state, take_ended_clients(file));
+  if (found == nullptr || !found->is_mappable) co_return;
+  const auto is_sibling = [&](const Handle* other) {
+    return other != found && other->is_mappable && other->opener == found->opener;
+  };
+  if (std::ranges::none_of(get_handles(found->file), is_sibling))
+    co_await take_killed_client(found->file, found->opener);
 }
 
 /// Returns false unless the session of `process` reports a mapping of the file of `handle`.
@@ -336,16 +318,25 @@ Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
   absl::btree_set<std::pair<pid_t, std::shared_ptr<const MapperProbe>>> mappers;
   for (const Handle* const handle : get_handles(file))
     mappers.insert(handle->mappers.begin(), handle->mappers.end());
-  ThreadState worst_state = take_ended_clients(file);
-  if (mappers.empty()) co_return worst_state;
+  absl::btree_set<pid_t> clients;
+  for (const auto& [process, session] : sessions_) {
+    if (session.has_unsettled_mapping(file)) clients.insert(process);
+  }
+  ThreadState worst_state = ThreadState::kUnknown;
   std::vector<pid_t> killed_processes;
-  co_await RunUnlocked([&] {
-    for (const auto& [process, mapper] : mappers) {
-      const ThreadState state = mapper->read_mapper_state();
-      worst_state = std::max(worst_state, state);
-      if (is_killed(state)) killed_processes.push_back(process);
-    }
-  });
+  if (!mappers.empty()) {
+    co_await RunUnlocked([&] {
+      for (const auto& [process, mapper] : mappers) {
+        const ThreadState state = mapper->read_mapper_state();
+        worst_state = std::max(worst_state, state);
+        if (is_killed(state)) killed_processes.push_back(process);
+        if (state == ThreadState::kRunning) clients.erase(process);
+      }
+    });
+  }
+  for (const pid_t process : clients)
+    worst_state = std::max(worst_state, co_await take_killed_client(file, process));
+  worst_state = std::max(worst_state, take_ended_clients(file));
   for (const pid_t process : killed_processes) {
     mapper_probes_.erase(process);
     for (Handle* const handle : get_handles(file)) handle->mappers.erase(process);

@@ -44,10 +44,7 @@ class WriterProcesses {
 
   /// As in `KernelFiles`.
   void add_mapped_files(pid_t process, const ipc::MappedFileTable& table);
-
-  /// Returns the files that the client has left mapped and with unsynced stores, if it was killed.
-  Task<std::vector<std::pair<FileId, ThreadState>>> remove_mapped_files(
-      pid_t process, const ipc::MappedFileTable& table);
+  Task<> remove_mapped_files(pid_t process, const ipc::MappedFileTable& table);
 
   Task<> add_handle(KernelFile file, pid_t thread);
 
@@ -83,9 +80,9 @@ class WriterProcesses {
   /// process's dirty pages back, so call this for each writeback.
   Task<ThreadState> take_killed_mapper(FileId file);
 
-  /// As above, before `remove_handle`: the kernel may have written a dead process's stores back
-  /// while it ran. Only a client's report tells its death from an earlier `munmap`.
-  Task<ThreadState> take_killed_mapper_at_release(FileHandle handle);
+  /// Precedes `remove_handle`. The writebacks of a mapping precede the release of its handle, so
+  /// later ones are not those of its dead opener.
+  Task<> forget_killed_opener(FileHandle handle);
 
   /// Returns whether /proc shows a known user of a mapping of `file` waiting for its writeback.
   Task<bool> is_writeback_awaited(FileId file);
@@ -124,7 +121,7 @@ class WriterProcesses {
   };
 
   ClientSession* find_session(pid_t process, const ipc::MappedFileTable* table);
-  Task<ThreadState> read_session_state(pid_t process);
+  Task<ThreadState> read_client_state(FileId file, pid_t process);
   Task<ThreadState> take_killed_client(FileId file, pid_t process);
   ThreadState take_ended_clients(FileId file);
 

@@ -222,11 +222,6 @@ Task<> FileOperations::mark_killed_writer(KernelFile file, ThreadState state, bo
                 .was_writer_terminated = state == ThreadState::kTerminated});
 }
 
-Task<> FileOperations::remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) {
-  const auto partial_files = co_await writers_.remove_mapped_files(process, table);
-  for (const auto [file, state] : partial_files) co_await mark_killed_writer({file}, state);
-}
-
 Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   using enum WriterProcesses::FlushCause;
   if (get_file(info).is_for_mapping || std::exchange(files_.at(info.fh).is_moving, false))
@@ -265,9 +260,8 @@ Task<Status> FileOperations::release_file(fuse_file_info info) {
   }
   append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
                       append_modes_.lower_bound({info.fh + 1, 0}));
-  const ThreadState mapper_state = co_await writers_.take_killed_mapper_at_release(file.handle);
-  const ThreadState holder_state =
-      std::max(mapper_state, writers_.remove_handle(file.id, file.handle));
+  co_await writers_.forget_killed_opener(file.handle);
+  const ThreadState holder_state = writers_.remove_handle(file.id, file.handle);
   if (is_killed(holder_state)) co_await mark_killed_writer(file, holder_state);
   co_await locks_.discard_fenced_stores(file);
   const Status closed = co_await file_system_.close_file(file.handle);

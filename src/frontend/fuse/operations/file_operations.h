@@ -114,7 +114,9 @@ class FileOperations final : public KernelFiles {
   void add_mapped_files(pid_t process, const ipc::MappedFileTable& table) override {
     writers_.add_mapped_files(process, table);
   }
-  Task<> remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) override;
+  Task<> remove_mapped_files(pid_t process, const ipc::MappedFileTable& table) override {
+    return writers_.remove_mapped_files(process, table);
+  }
   void record_handle_write(FileHandle handle) { writers_.record_write_of_opener(handle); }
 
  private:
