@@ -108,7 +108,8 @@ for name, end_process in ENDINGS.items():
 """
 
 
-def list_published_files_of_mappers(*options):
+def run_ending_mappers(*options):
+    """Returns the job's exit code, and the names of the published files."""
     mayfly = BIN_DIRECTORY / "mayfly"
     job = [mayfly, "run", "--launcher", "local", "--interface", "lo", "--nodes", 2, "--memory",
            "256M", "--state-dir", "/scratch/state", *options, "--stage-out", "/",
@@ -116,15 +117,15 @@ def list_published_files_of_mappers(*options):
     script = '"$@"; code=$?; echo published: $(ls /scratch/archive); exit $code'
     result = run_in_guest(["sh", "-c", script, "sh", *job])
     assert result.returncode in (0, 123) and "Traceback" not in result.stdout, result.stdout
-    return set(result.stdout.rpartition("published:")[2].split())
+    return result.returncode, set(result.stdout.rpartition("published:")[2].split())
 
 
 def test_killed_preloaded_mapper_is_detected_on_an_old_kernel():
-    assert list_published_files_of_mappers() == {"unmapped", "exit", "quick_exit", "exec"}
+    assert run_ending_mappers() == (123, {"unmapped", "exit", "quick_exit", "exec"})
 
 
 def test_killed_mapper_is_detected_on_an_old_kernel(request):
-    names = list_published_files_of_mappers("--no-preload")
+    exit_code, names = run_ending_mappers("--no-preload")
     request.applymarker(pytest.mark.xfail(
         strict=False, raises=AssertionError, reason="the exit status of a reaped process is lost"))
-    assert "killed" not in names
+    assert exit_code == 123 and "killed" not in names
