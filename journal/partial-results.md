@@ -40,7 +40,7 @@ Only the last option was built.
 |---|---|
 | The pass after COMMAND copies no open file | Misses a commit whose passes ran but whose manifest was not written, and the passes of a warning signal |
 | Compare the copy's own pass with the commit's | A later pass replaces the copy of a file that was open at the commit, which would then not be withheld |
-| **Look for a line of the commit's passes among those since the last closed version** | Chosen. The journal keeps the lines of replaced precopies |
+| **Look for a line of the commit's passes among those since the last closed version** | Chosen. The journal keeps the lines of replaced precopies. It first compared only paths, which missed a renamed file |
 
 ### Results that were never synced
 
@@ -50,7 +50,7 @@ They had no precopy, because `mkstemp` names would fail every restart. Only the 
 |---|---|
 | Withhold them | Fails each restart of a program whose temporary files or logs have random names |
 | Copy them, and restore them as partial on a lookup | Each commit waits for every volume that is being written. `[ -f result ] \|\| compute`, which was right, would skip the task and fail. A listing would restore temporary files |
-| **An empty placeholder, which is named and never restored** | Chosen. The rule for continuations below then makes an append, an update or a write without `O_TRUNC` partial |
+| **An empty placeholder, which is named and never restored** | Chosen. The rule for continuations below then makes an append, an update or a file whose start is not written partial |
 
 Placeholders have a directory of their own, since that rule applies to every file of a directory with withheld copies.
 

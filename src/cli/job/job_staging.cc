@@ -149,6 +149,7 @@ Status prepare_earlier_results(StageOutPlan& plan, const std::vector<Transfer>& 
   const std::string control_directory = get_control_directory(get_first_checkpoint(plan));
   ASSIGN_OR_RETURN(const auto moved, staging::find_moved_results(archive, control_directory, plan));
   if (!moved.empty()) RETURN_IF_ERROR(relocate_lines("", control_directory, moved));
+  std::ignore = record_moved_results(control_directory);  // The later readers report an error.
   RETURN_IF_ERROR(prepare_carried_lines(plan, restores));
   // The earlier reports have added lines.
   if (!moved.empty())

@@ -51,6 +51,7 @@ class CloseTracker {
   void record_sync(const HandleState& state, uint64_t serial) {
     synced_serial_ = serial;
     unsynced_handle_count_ = 0;
+    for (Append& append : first_appends_) append.is_synced = true;
     if (state.is_modified || is_open(open_state_)) mark_open(serial);
   }
 
@@ -102,7 +103,10 @@ class CloseTracker {
     report.open_serial = open_serial_;
     report.open_state = open_state_;
     report.first_lease = first_lease_;
-    if (first_appends_.empty()) return;
+    // A precopy of the closed contents alone would omit the synced appends.
+    if (first_appends_.empty() ||
+        (unsynced_handle_count_ > 0 && std::ranges::any_of(first_appends_, &Append::is_synced)))
+      return;
     report.closed_size = std::ranges::min(first_appends_, {}, &Append::offset).offset;
     report.generation = std::ranges::min(first_appends_, {}, &Append::generation).generation;
   }
@@ -117,6 +121,7 @@ class CloseTracker {
     const HandleState* handle = nullptr;
     uint64_t offset = 0;
     uint64_t generation = 0;
+    bool is_synced = false;
   };
 
   void set_state(HandleState& state, HandleState next) {

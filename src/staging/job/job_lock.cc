@@ -14,6 +14,8 @@ constexpr std::string_view kLockFileName = "lock";
 constexpr Duration kOpenRetryDelay = 100ms;
 /// A node that is cut off from its job for longer than a failover no longer speaks for it.
 constexpr size_t kMaxUnavailableCount = 10;
+/// A replaced lock file has its heartbeat again within `kObservationTime`.
+constexpr size_t kRenewalCountPerCheck = 2;
 constexpr Duration kReleaseTimeout = 1s;
 constexpr Duration kObservationTime = 3 * kLockHeartbeatInterval;
 /// Without locks, the heartbeat alone decides, and a busy archive may delay it.
@@ -29,6 +31,13 @@ struct ReleaseJobLock {
 
 Error make_busy_error(const std::string& control_directory) {
   return make_error(EBUSY, "{:?} belongs to a job that is running", control_directory);
+}
+
+/// The drain creates a precopy directory again that has been removed.
+bool is_lock_file_replaced(Archive& archive, const std::string& directory, ArchiveFile& file) {
+  const auto current = archive.get_attributes(join_path(directory, kLockFileName));
+  const auto own = file.get_attributes();
+  return current && own && current->inode != own->inode;
 }
 
 /// Opening the file bypasses the attribute cache of NFS.
@@ -57,8 +66,12 @@ Task<> JobLocks::hold_lock(Transfer transfer) {
   const std::string& directory = transfer.precopy_directory;
   Executor& executor = environment_.executor;
   std::unique_ptr<ArchiveFile> file;
+  size_t renewal_count = 0;
   const auto renew_lock = [&]() -> Status {
     if (transfer.mount) RETURN_IF_ERROR(environment_.check_mount(*transfer.mount));
+    if (file && !transfer.is_checkpoint && ++renewal_count % kRenewalCountPerCheck == 0 &&
+        is_lock_file_replaced(environment_.archive, directory, *file))
+      file.reset();
     return renew_lock_file(environment_.archive, directory, executor.get_wall_time_ns(), file);
   };
   Duration retry_delay = kOpenRetryDelay;

@@ -58,6 +58,10 @@ Task<Status> check_continuation(const WorkerContext& context, const Attempt& att
     CO_RETURN_IF_ERROR(earlier);
     if (is_placeholder_directory(get_parent_path(earlier_path)) &&
         earlier->type == EntryType::kRegular) {
+      const Result<FileId> rewrite =
+          co_await find_note(context.environment.file_system, get_rewrite_note_name(source.id));
+      if (rewrite && source.origin == kUntruncated) continue;
+      if (!rewrite) CO_RETURN_IF_ERROR(ignore_error(rewrite.get_error(), ENOENT));
       co_return make_error(kFileNotClosed,
                            "the resumed job has continued the file without the earlier attempt's "
                            "bytes, which no fsync had followed; delete {:?} to accept that",

@@ -230,6 +230,7 @@ class Precopier final : public Copier {
           update.uses_open_entry &&
           !job_.transfer.allows_unclosed(join_path(batch.directory_path, update.name));
       records.back().is_placeholder = update.copy.store_version == kPlaceholderVersion;
+      if (job_.transfer.has_committed_precopies) records.back().store_file = update.source.id.value;
     }
     co_await mark_kept_results(batch, records);
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
@@ -357,8 +358,8 @@ class Precopier final : public Copier {
       if (synced) co_return record;
       CO_RETURN_IF_ERROR(ignore_error(synced.get_error(), kFileNotClosed));
     }
-    CO_RETURN_IF_ERROR(co_await save_unsynced_writes(batch, entry, *source, false,
-                                                     record.method == CopyMethod::kCopied));
+    CO_RETURN_IF_ERROR(co_await save_unsynced_writes(
+        batch, entry, *source, !source->has_unsynced_writes, record.method == CopyMethod::kCopied));
     co_return record;
   }
 

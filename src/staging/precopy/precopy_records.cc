@@ -86,6 +86,8 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   record.is_first_version = object.value("first_version", Json()) == true;
   record.depends_on_commit = object.value("depends_on_commit", Json()) == true;
   record.is_placeholder = object.value("placeholder", Json()) == true;
+  if (object.contains("store_file"))
+    RETURN_IF_ERROR(read_integer(object, "store_file", record.store_file));
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
@@ -230,6 +232,7 @@ std::string format_record(const PrecopyRecord& record) {
   if (record.is_first_version) object["first_version"] = true;
   if (record.depends_on_commit) object["depends_on_commit"] = true;
   if (record.is_placeholder) object["placeholder"] = true;
+  if (record.store_file != 0) object["store_file"] = record.store_file;
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;

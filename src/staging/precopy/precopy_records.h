@@ -79,6 +79,7 @@ struct PrecopyRecord {
   /// It is open or unconfirmed, and is withheld only if the file was so at the last commit.
   bool depends_on_commit = false;
   bool is_placeholder = false;  ///< It is empty, and stands for writes that were never synced.
+  uint64_t store_file = 0;      ///< With a checkpoint, its inode; or 0.
 
   bool is_partial() const { return is_open || is_unconfirmed; }
 };

@@ -230,6 +230,26 @@ class PrecopyRecovery {
     });
   }
 
+  /// Such a file may have been renamed since. A later closed version replaces what the commit
+  /// needs.
+  void find_files_open_at_commit() {
+    for (const PrecopyRecord& record : records_) {
+      if (record.store_file == 0 || !record.is_partial() || record.pass > last_committed_pass_)
+        continue;
+      uint64_t& pass = open_file_passes_[record.store_file];
+      pass = std::max(pass, record.pass);
+    }
+    for (const PrecopyRecord& record : records_) {
+      const auto found = open_file_passes_.find(record.store_file);
+      if (found != open_file_passes_.end() && !record.is_partial() && record.pass > found->second)
+        open_file_passes_.erase(found);
+    }
+  }
+
+  bool is_open_at_commit(const PrecopyRecord& partial) const {
+    return partial.pass <= last_committed_pass_ || open_file_passes_.contains(partial.store_file);
+  }
+
   /// Keeps each precopy under its latest name, and sorts the records by name.
   Status read_latest_records() {
     ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
@@ -243,9 +263,12 @@ class PrecopyRecovery {
     std::erase_if(takeovers_,
                   [this](const auto& item) { return item.last_pass >= first_committed_pass_; });
     std::erase_if(records_, [&](const auto& record) {
-      return retained.obsolete_ids.contains(record.id) || is_taken_over(record) ||
-             (record.is_placeholder &&
-              (record.pass > last_committed_pass_ || retired_ids_.contains(record.id)));
+      return retained.obsolete_ids.contains(record.id) || is_taken_over(record);
+    });
+    find_files_open_at_commit();
+    std::erase_if(records_, [this](const PrecopyRecord& record) {
+      return record.is_placeholder &&
+             (!is_open_at_commit(record) || retired_ids_.contains(record.id));
     });
     std::ranges::sort(records_, std::greater(), [](const PrecopyRecord& record) {
       return std::pair(record.id, record.pass);
@@ -855,15 +878,13 @@ class PrecopyRecovery {
     });
   }
 
-  /// Returns whether the first of `candidates` must be withheld: its path has had partial contents
-  /// since a pass of the last commit.
+  /// Returns whether the first of `candidates` must be withheld: its path or its file has had
+  /// partial contents since a pass of the last commit.
   bool is_needed_by_commit(std::span<const Candidate> candidates) const {
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
       if (candidate.get_key() != candidates.front().get_key() || !record.is_partial()) break;
-      if (!record.depends_on_commit || record.pass <= last_committed_pass_ ||
-          is_bug_planted("restart_withholds_later_files"))
-        return true;
+      if (!record.depends_on_commit || is_open_at_commit(record)) return true;
     }
     return false;
   }
@@ -922,9 +943,10 @@ class PrecopyRecovery {
   uint64_t first_committed_pass_ = UINT64_MAX;  ///< See `RetainedPrecopies`.
   uint64_t last_committed_pass_ = UINT64_MAX;
   uint64_t last_completed_pass_ = UINT64_MAX;
-  ClaimedPaths completed_paths_;               ///< See `check_completed_precopy`.
-  std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
-  std::set<std::string> committed_locations_;  ///< Those that precede the last commit.
+  std::map<uint64_t, uint64_t> open_file_passes_;  ///< By inode. See `find_files_open_at_commit`.
+  ClaimedPaths completed_paths_;                   ///< See `check_completed_precopy`.
+  std::set<std::string> completed_locations_;      ///< Those that a pass up to that one has found.
+  std::set<std::string> committed_locations_;      ///< Those that precede the last commit.
   std::map<std::string, uint64_t> completed_directories_;  ///< The newest inode of each final path.
   /// The locations and ids of `records_`, once they are needed.
   std::multimap<std::string, uint64_t> used_locations_;

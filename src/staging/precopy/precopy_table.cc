@@ -189,6 +189,18 @@ uint64_t PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::strin
   return replaced_copy_pass;
 }
 
+void PrecopyTable::begin_pass(const PassOptions& pass) {
+  if (pass.number != 0 && directory_versions_.insert(pass.directory_version).second) {
+    entries_.clear();
+    directories_.clear();
+    unused_locations_.clear();
+    retained_.clear();
+    last_swept_pass_ = 0;
+    pass_ = pass;
+  }
+  if (pass.directory_version == pass_.directory_version && pass.number > pass_.number) pass_ = pass;
+}
+
 Task<Status> PrecopyTable::add_records(const Attempt& attempt, std::vector<PrecopyRecord> records) {
   const uint64_t writer_id = make_writer_id(environment_.endpoint.get_self(), attempt.get_lease());
   std::string lines;

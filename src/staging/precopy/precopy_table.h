@@ -82,10 +82,8 @@ class PrecopyTable {
 
   explicit PrecopyTable(const StagingEnvironment& environment) : environment_(environment) {}
 
-  /// Does nothing if a later pass has begun.
-  void begin_pass(const PassOptions& pass) {
-    if (pass.number > pass_.number) pass_ = pass;
-  }
+  /// Does nothing if a later pass has begun. Forgets all precopies if their directory is new.
+  void begin_pass(const PassOptions& pass);
 
   /// Returns the entry for `name` of `file` in `batch`, and notes that the pass has found it.
   /// It is valid until the caller suspends.
@@ -210,7 +208,8 @@ class PrecopyTable {
   std::map<std::string, UnusedLocation, std::greater<>> unused_locations_;
   std::vector<RetainedPrecopy> retained_;  ///< Obsolete, but a recovery may need them.
   std::set<FileId> cloned_files_;
-  PassOptions pass_;  ///< The latest.
+  PassOptions pass_;                      ///< The latest.
+  std::set<int64_t> directory_versions_;  ///< Of all passes so far.
   CreditPool removal_mutex_{1};
   bool is_removing_locations_ = false;
   size_t max_location_length_ = 0;

@@ -48,9 +48,10 @@ class RecreationWatcher final : public ForwardingFileSystem {
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
-    if (watched_paths_.empty() || !watched_paths_.contains(name) ||
-        get_file_origin(mode, options) > FileOrigin::kExclusive)
+    if (watched_paths_.empty() || !watched_paths_.contains(name))
       return get_target().create_file(directory, std::move(name), mode, options);
+    if (get_file_origin(mode, options) > FileOrigin::kExclusive)
+      return open_and_track(get_target().create_file(directory, std::move(name), mode, options));
     return open_and_record({directory, name},
                            get_target().create_file(directory, name, mode, options));
   }
@@ -63,14 +64,61 @@ class RecreationWatcher final : public ForwardingFileSystem {
 
   /// A program that has found a restored result replaces it without a create.
   Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) override {
+    if (options.is_writable && untruncated_files_.contains(file))
+      return open_and_track(get_target().open_file(file, options));
     if (!options.truncates || !restored_names_.contains(file))
       return get_target().open_file(file, options);
     return open_and_record(restored_names_.at(file), get_target().open_file(file, options));
   }
 
+  Task<Status> write_file(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                          ChainedWrite* link) override {
+    return start_write(handle, offset, get_target().write_file(handle, offset, bytes, link));
+  }
+
+  Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
+                                  std::span<const std::byte> bytes, const ByteMask& mask) override {
+    return start_write(handle, offset,
+                       get_target().write_masked_bytes(handle, offset, bytes, mask));
+  }
+
+  Task<Status> write_file_if(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes,
+                             WriteCondition condition) override {
+    return start_write(handle, offset,
+                       get_target().write_file_if(handle, offset, bytes, condition));
+  }
+
+  Task<Status> close_file(FileHandle handle) override {
+    untruncated_handles_.erase(handle);
+    return get_target().close_file(handle);
+  }
+
  private:
+  Task<Status> start_write(FileHandle handle, uint64_t offset, Task<Status> write) {
+    if (offset != 0 || !untruncated_handles_.contains(handle)) return write;
+    return write_and_record(untruncated_handles_.extract(handle).mapped(), std::move(write));
+  }
+
+  /// A program that repeats a task without O_TRUNC begins at offset 0. One that continues does not.
+  Task<Status> write_and_record(FileId file, Task<Status> write) {
+    CO_RETURN_IF_ERROR(co_await std::move(write));
+    untruncated_files_.erase(file);
+    // Without the note, the file is partial.
+    std::ignore = co_await create_note(environment_.file_system, get_rewrite_note_name(file), file);
+    co_return {};
+  }
+
+  Task<Result<OpenedFile>> open_and_track(Task<Result<OpenedFile>> open) {
+    CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await std::move(open));
+    if (opened.attributes.origin != FileOrigin::kUntruncated) co_return opened;
+    untruncated_files_.insert(opened.attributes.id);
+    untruncated_handles_[opened.handle] = opened.attributes.id;
+    co_return opened;
+  }
+
   Task<Result<Attributes>> look_up_and_track(EntryName name) {
     Result<Attributes> found = co_await get_target().look_up_for_opening(name.directory, name.name);
+    if (found && found->origin == FileOrigin::kUntruncated) untruncated_files_.insert(found->id);
     if (found && is_imported_id(found->id)) restored_names_[found->id] = std::move(name);
     co_return found;
   }
@@ -121,6 +169,9 @@ class RecreationWatcher final : public ForwardingFileSystem {
   std::map<std::string, std::set<std::string>> watched_paths_;
   std::vector<std::string> created_paths_;
   std::map<FileId, EntryName> restored_names_;  ///< Those with a watched last component.
+  /// Likewise, the files with `FileOrigin::kUntruncated`, and their handles.
+  std::set<FileId> untruncated_files_;
+  std::map<FileHandle, FileId> untruncated_handles_;
 };
 
 }  // namespace

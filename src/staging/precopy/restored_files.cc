@@ -80,6 +80,10 @@ Task<Result<bool>> was_result_replaced(const StagingEnvironment& environment,
   co_return false;
 }
 
+std::string get_rewrite_note_name(FileId file) {
+  return fmt::format("_rewritten_{:016x}", file.value);
+}
+
 Task<Result<bool>> is_unchanged_result(const StagingEnvironment& environment,
                                        const Transfer& transfer, const std::string& path,
                                        const Attributes& source) {

@@ -33,6 +33,10 @@ Task<Status> record_replacement(FileSystem& file_system, std::string_view source
 Task<Result<bool>> was_result_replaced(const StagingEnvironment& environment,
                                        const Transfer& transfer, std::string path);
 
+/// Names the note which says that the job has written the first byte of `file`, which it may have
+/// created in place of an unsaved result.
+std::string get_rewrite_note_name(FileId file);
+
 /// Returns whether `source` was restored from `path`, and neither has changed since. It then needs
 /// no copy. A file whose data has all arrived does not count: a stage-out may have replaced `path`.
 Task<Result<bool>> is_unchanged_result(const StagingEnvironment& environment,

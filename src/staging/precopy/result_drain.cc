@@ -140,7 +140,7 @@ Task<Result<CommittedResults>> ResultDrain::save_closed_files(SavePurpose purpos
       if (purpose != SavePurpose::kBacklog) {
         const Credit lock = co_await pass_mutex_.acquire(1);
         CO_RETURN_IF_ERROR(co_await removed_publications_.update_records(
-            std::bind_front(&ResultDrain::call_archive, this),
+            std::bind_front(&ResultDrain::call_in_directory, this),
             first_pass_ > kMaxPassCountPerLeader));
       }
       CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
@@ -207,6 +207,10 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, Retirement*
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
   co_await poll_recreated_results();
+  if (has_precopy_directory_ && has_last_pass_failed_) {
+    const Status status = co_await call_in_directory([](Archive&) { return Status(); });
+    if (has_precopy_directory_) CO_RETURN_IF_ERROR(status);
+  }
   if (!has_precopy_directory_) CO_RETURN_IF_ERROR(co_await create_precopy_directory());
   has_precopy_directory_ = true;
   CO_RETURN_IF_ERROR(co_await record_ambiguous_directory());
@@ -217,7 +221,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files, Retirement*
       .mode = JobMode::kPrecopy,
       .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
                has_unconfirmed_entries_, context_.has_command_ended(), has_last_pass_failed_,
-               confirmed_pass_, std::max(completed_pass_, first_pass_)}};
+               confirmed_pass_, std::max(completed_pass_, first_pass_), directory_version_}};
   const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
@@ -339,7 +343,7 @@ Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& 
 
 /// A listing is no snapshot, so only the next pass finds all files that preceded those of `pass`.
 Task<Status> ResultDrain::confirm_pass(uint64_t pass) {
-  CO_RETURN_IF_ERROR(co_await call_archive(
+  CO_RETURN_IF_ERROR(co_await call_in_directory(
       [this, pass](Archive& archive) { return append_pass_record(archive, pass); }));
   confirmed_pass_ = std::max(confirmed_pass_, pass);
   co_return {};
@@ -382,6 +386,8 @@ Task<Status> ResultDrain::create_precopy_directory() {
                          has_checkpoints() ? transfer_.store_path : ""};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
     RETURN_IF_ERROR(write_job_files(archive, directory, record));
+    ASSIGN_OR_RETURN(const JobRecord job, read_job_record(archive, directory));
+    directory_version_ = job.start_time_ns;
     RETURN_IF_ERROR(create_pass_journal(archive));
     ASSIGN_OR_RETURN(unsaved_record_, read_unsaved_record(archive, directory));
     for (const Transfer& checkpoint : context_.plan.transfers) {
@@ -394,6 +400,25 @@ Task<Status> ResultDrain::create_precopy_directory() {
   }));
   context_.worker.get_locks().keep_locked(transfer_);
   co_return {};
+}
+
+/// As `call_archive`, but fails if the precopy directory is gone: COMMAND or the user may have
+/// emptied the archive directory. The next pass then saves all files again.
+Task<Status> ResultDrain::call_in_directory(std::function<Status(Archive&)> function) {
+  const std::string& directory = transfer_.precopy_directory;
+  bool is_removed = false;
+  CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) {
+    is_removed = archive.get_attributes(join_path(directory, kJobFileName)).get_code() == ENOENT &&
+                 archive.get_attributes(get_parent_path(directory) + "/.");
+    return is_removed ? Status() : function(archive);
+  }));
+  if (!is_removed) co_return {};
+  has_precopy_directory_ = false;
+  completed_tree_digest_ = unconfirmed_pass_ = 0;
+  const std::string text = fmt::format("{:?} has been removed", directory);
+  context_.add_message("removed " + directory, kWarningInterval,
+                       text + ", so all results are saved again");
+  co_return Error{ENOENT, text};
 }
 
 /// The final stage-out would repeat the copies that a cancellation discards.

@@ -83,6 +83,7 @@ class ResultDrain {
   uint64_t get_first_committed_pass();
   Task<Result<UnsavedRecord>> record_unsaved_files(const Totals& totals);
   Task<Status> call_archive(std::function<Status(Archive&)> function);
+  Task<Status> call_in_directory(std::function<Status(Archive&)> function);
   bool may_continue_pass();
   bool has_checkpoints() const {
     return std::ranges::any_of(context_.plan.transfers, &Transfer::is_checkpoint);
@@ -93,6 +94,7 @@ class ResultDrain {
   const Transfer& transfer_;
   CreditPool pass_mutex_{1};
   bool has_precopy_directory_ = false;
+  int64_t directory_version_ = 0;  ///< See `PassOptions`.
   bool has_run_last_pass_ = false;
   bool has_last_pass_failed_ = false;
   uint64_t space_fault_count_ = 0;

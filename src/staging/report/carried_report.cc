@@ -55,14 +55,35 @@ bool precedes_withheld_result(const std::string& path, const ReportLine& line) {
   return !copy || file->preserved.mtime_ns < copy->preserved.mtime_ns;
 }
 
+/// Returns the line of the result if the user has moved the withheld copy of `line` to its name.
+/// Only such a line has `CopyMethod::kCarried`.
+std::optional<ReportLine> find_moved_result(ReportLine line, const PathSet& known_paths) {
+  if (!is_withheld_result(line)) return std::nullopt;
+  line.record.path = staging::find_unpublished_path(line.record.path).value_or("");
+  line.record.warning.clear();
+  line.record.method = CopyMethod::kCarried;
+  line.job_label.clear();
+  const std::string path = get_file_path(line);
+  if (known_paths.contains_path(path)) return std::nullopt;
+  const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(path);
+  if (!file || file->type != EntryType::kRegular || file->size != line.record.size)
+    return std::nullopt;
+  const Result<uint64_t> checksum = staging::read_checksum(get_posix_archive(), path, *file);
+  return checksum && *checksum == line.record.checksum ? std::optional(std::move(line))
+                                                       : std::nullopt;
+}
+
 /// A failed line leaves the archive's file, and thus its earlier line, as it was. The line of an
 /// unpublished precopy precedes that of its own attempt's file, and a later attempt's replaces it.
 void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
                             const LineHandler& on_line) {
   if (line.record.error || !known_paths.add_path(line)) return;
   if ((is_withheld_result(line) || is_unsaved_result(line)) &&
-      get_posix_archive().get_attributes(get_file_path(line)).get_code() == ENOENT)
+      get_posix_archive().get_attributes(get_file_path(line)).get_code() == ENOENT) {
+    const std::optional<ReportLine> moved = find_moved_result(line, known_paths);
+    if (moved && known_paths.add_path(*moved)) on_line(*moved);
     return;
+  }
   if (const auto final_path = staging::find_unpublished_path(line.record.path)) {
     const std::string path = join_path(line.archive_directory, *final_path);
     if (known_paths.contains_path(path) && !precedes_withheld_result(path, line)) return;
@@ -341,6 +362,15 @@ Status prune_result_list(const std::string& control_directory) {
   });
   // A full archive must not prevent the job.
   return staging::ignore_error(staging::ignore_error(status, ENOSPC), EDQUOT);
+}
+
+Status record_moved_results(const std::string& control_directory) {
+  bool has_moved_result = false;
+  RETURN_IF_ERROR(read_result_list(control_directory, [&](const ReportLine& line) {
+    has_moved_result |= line.record.method == CopyMethod::kCarried;
+  }));
+  if (!has_moved_result) return {};
+  return update_result_list(control_directory, [](const LineHandler&) { return Status(); });
 }
 
 Status relocate_lines(const std::string& report_path, const std::string& control_directory,

@@ -34,6 +34,10 @@ std::string make_label_suffix(uint64_t job_id);
 /// Removes the lines of the files that no longer exist from the result list.
 Status prune_result_list(const std::string& control_directory);
 
+/// Rewrites the result list if the user has moved a withheld result into place, so that its later
+/// readers need not compute that file's checksum.
+Status record_moved_results(const std::string& control_directory);
+
 /// Replaces the archive directories that are keys of `new_directories`, in the carried lines and in
 /// the result list, for the files that the new directory has.
 Status relocate_lines(const std::string& report_path, const std::string& control_directory,

@@ -53,6 +53,8 @@ struct PassOptions {
   bool follows_failure = false;  ///< It creates the hidden directories again if they are missing.
   uint64_t confirmed_pass = 0;  ///< A recovery publishes what the passes up to this one have saved.
   uint64_t completed_pass = 0;  ///< The passes between this one and `number` are never confirmed.
+  /// `JobRecord::start_time_ns`. It changes if the precopy directory is removed and created again.
+  int64_t directory_version = 0;
 };
 
 struct Job {

@@ -165,3 +165,14 @@ def test_stage_out_command_copies_earlier_results(run_attempt, project, store_pa
     run_attempt("mkdir -p results/a; echo 1 > results/a/volume; commit")
     run_attempt(f"{BIN_DIRECTORY}/mayfly stage-out {store_path} {project}/delivery")
     assert (project / "delivery" / copied_path).read_text() == "1\n"
+
+
+@pytest.mark.parametrize("removal", ["rm -rf results", "mv results old"])
+def test_results_are_saved_again_after_their_archive_is_emptied(store, run_attempt, project,
+                                                                removal):
+    (project / "results").mkdir()
+    run_attempt(f"""mkdir -p results/a; echo 1 > results/a/early; commit
+        (cd {project}; until {removal}; do :; done; mkdir results)
+        echo 2 > results/late; commit
+        if {BIN_DIRECTORY}/mayfly recover {project}/results >&2; then exit 1; fi""", "kill")
+    assert run_attempt("cat results/a/early results/late") == ["1", "2"]

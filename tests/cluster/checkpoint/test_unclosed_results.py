@@ -6,7 +6,6 @@ from pathlib import Path
 import h5py
 import pytest
 
-from support.expected_failures import require_success
 from support.precopies import kill_job
 from support.staging import read_report
 
@@ -221,13 +220,32 @@ def test_many_withheld_results_with_one_name_are_written_again(store, run_attemp
 
 
 @ENDINGS
-@pytest.mark.parametrize("step", ["append", "overwrite_start", "add_dataset"])
+@pytest.mark.parametrize("step", ["append", "write_second_half", "add_dataset"])
 def test_continuation_of_a_result_that_was_never_synced_is_partial(run_attempt, tmp_path, ending,
                                                                    step):
     run_attempt("write_without_sync", ending)
     assert "--allow-unclosed" in run_attempt(step, 123)
     assert read_report(tmp_path / "report")["table"]["partial"]
     assert not (tmp_path / "results/table").exists()
+
+
+@pytest.mark.parametrize("step", ["overwrite_all", "touch_and_overwrite_all"])
+def test_result_that_was_never_synced_may_be_rewritten_without_a_truncate(run_attempt, tmp_path,
+                                                                          step):
+    run_attempt("write_without_sync", "kill")
+    run_attempt(step, 0)
+    assert (tmp_path / "results/table").read_text() == "FIRST SECOND"
+
+
+def test_open_result_that_is_renamed_after_the_commit_is_withheld(run_attempt):
+    run_attempt("rename_after_commit", "terminate")
+    assert "-unpublished/table" in run_attempt("do_nothing", 123)
+
+
+def test_synced_appends_that_another_follows_are_withheld(run_attempt, tmp_path):
+    run_attempt("append_after_sync", "kill")
+    assert "-unpublished/table" in run_attempt("do_nothing", 123)
+    assert "first second" in read_kept_contents(tmp_path)
 
 
 @pytest.mark.parametrize("step", ["write_without_sync", "append_without_sync"])
@@ -246,13 +264,14 @@ def test_resumed_job_fails_for_a_result_that_was_never_synced(run_attempt, reque
     run_attempt("do_nothing", 123)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a restart does not look at the path of a withheld copy that is gone")
-def test_report_has_a_withheld_result_that_was_moved_into_place(run_attempt, tmp_path):
-    with require_success():
-        run_attempt("sync", "kill")
-        run_attempt("do_nothing", 123)
-        (withheld_path,) = tmp_path.glob("results/.mayfly-partial/*-unpublished/table")
-        withheld_path.rename(tmp_path / "results/table")
-        run_attempt("do_nothing", 0)
+@pytest.mark.parametrize("step", ["sync", "sync_an_append"])
+def test_report_has_a_withheld_result_that_was_moved_into_place(store, run_attempt, tmp_path, step):
+    run_attempt(step, "kill")
+    run_attempt("do_nothing", 123)
+    (withheld_path,) = tmp_path.glob("results/.mayfly-partial/*-unpublished/table")
+    withheld_path.rename(tmp_path / "results/table")
+    run_attempt("do_nothing", 0)
     assert "table" in read_report(tmp_path / "report")
+    store.run_cli("verify", tmp_path / "report")
+    run_attempt("append", 0)
+    assert (tmp_path / "results/table").read_text() == "first secondthird"

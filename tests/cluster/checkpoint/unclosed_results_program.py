@@ -129,6 +129,32 @@ def overwrite_after_commit():
     time.sleep(300)
 
 
+def rename_after_commit():
+    os.fsync(write_to_descriptor("temporary", os.O_TRUNC, b"first second"))
+    commit_checkpoint()
+    os.rename("temporary", TABLE)
+    print("ready", flush=True)
+    time.sleep(300)
+
+
+def append_after_sync():
+    TABLE.write_text("first")
+    descriptor = write_to_descriptor(TABLE, os.O_APPEND, b" sec")
+    os.fsync(descriptor)
+    os.write(descriptor, b"ond")
+
+
+def write_second_half():
+    descriptor = os.open(TABLE, os.O_WRONLY | os.O_CREAT)
+    os.pwrite(descriptor, b"third", len("first second"))
+    os.close(descriptor)
+
+
+def touch_and_overwrite_all():
+    TABLE.touch()
+    overwrite_all()
+
+
 def reopen_at_two_commits():
     sync()
     commit_checkpoint()

@@ -163,3 +163,13 @@ def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_pa
     kill_job(store, job)
     store.run_job(2, *options, 'mkdir "$MAYFLY_ROOT/out"')
     assert read_contents(archive).get("current/volume") == b"volume"
+
+
+def test_stage_out_in_place_removes_or_names_a_deleted_file(store, tmp_path, request):
+    (tmp_path / "array").mkdir()
+    (tmp_path / "array/chunk").write_text("old")
+    result = store.run_job(2, "--stage-in", tmp_path / "array", "/array", "--stage-out", "/array",
+                           tmp_path / "array", "--", "sh", "-c", 'rm "$MAYFLY_ROOT"/array/ch*')
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="a stage-out only adds and replaces files"))
+    assert not (tmp_path / "array/chunk").exists() or "array/chunk" in result.stderr
