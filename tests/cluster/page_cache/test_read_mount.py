@@ -13,11 +13,11 @@ from pathlib import Path
 
 import pytest
 
-from support.client import Client, write_file
+from support.client import Client, call_concurrently, write_file
 from support.posix import KIB, expect_errno, map_beyond_end, map_file, open_descriptor
 from support.races import count_rounds, repeat_in_processes
 from support.store import Store
-from support.system import pause_process, wait_until
+from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
 FILE_SERIAL_BITS = 44
 MAX_VERSION = 200
@@ -332,3 +332,33 @@ def test_dead_daemon_fails_the_descriptor(start_store):
         with pytest.raises(OSError, match="not connected|abort"):
             for _ in count_rounds():
                 os.pread(descriptor, 10, 0)
+
+
+def rewrite_or_read_files(index, mounts, deadline):
+    """Returns the duration of the longest rewrite."""
+    longest_seconds = 0.0
+    while (start_time := time.monotonic()) < deadline:
+        if index < 4:
+            path = random.choice(mounts) / str(random.randrange(index, 8, 4))
+            path.write_bytes(bytes(random.randrange(1, 300 * KIB)))
+            longest_seconds = max(longest_seconds, time.monotonic() - start_time)
+            (mounts[0] / path.name).read_bytes()
+        else:
+            with open_descriptor(mounts[0] / str(random.randrange(8)), os.O_RDONLY) as reader:
+                os.pread(reader, 64 * KIB, random.randrange(200 * KIB))
+                time.sleep(random.random() / 100)
+    return longest_seconds
+
+
+def test_resize_does_not_wait_for_a_forgotten_inode(start_store):
+    resize_timeout_seconds = 60
+    store = start_store(2)
+    for index in range(8):
+        (store.mounts[1] / str(index)).write_bytes(bytes(300 * KIB))
+    prefix = ["env", f"MAYFLY_ROOT={store.mounts[0]}", *PRELOAD_PREFIX]
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(Client(store.directory, prefix)) for _ in range(12)]
+        call_concurrently(clients, rewrite_or_read_files, store.mounts, 0)
+        durations = call_concurrently(clients, rewrite_or_read_files, store.mounts,
+                                      time.monotonic() + 8)
+    assert max(durations) < resize_timeout_seconds - 5

@@ -222,6 +222,8 @@ Task<Status> NodePages::resize_node(NodePointer node, int descriptor, uint64_t s
   const auto is_finished = std::make_shared<bool>(true);
   const auto kernel_size = std::make_shared<uint64_t>();
   while (executor_.get_time() < deadline) {
+    // If the FORGET has crossed the private LOOKUP, only `descriptor` has an inode of this node.
+    if (node->is_forgotten) co_return {};
     const bool was_finished = *is_finished;
     PrivateThreads::Operation measure = [descriptor, kernel_size] {
       return query_size(descriptor, AT_STATX_DONT_SYNC, *kernel_size);
