@@ -13,6 +13,7 @@ State: fixed
   | The mounts and directories of a killed job outlasted the next job's `up` and `down` | Each job has its own default state directory | Daemons and `down` restart the cleanup processes of the user's other default directories. Those remove a mount only once its store has ended |
   | `srun NAME` did not search a working directory in the store | The wrapper starts the task with `env --chdir` | It uses the lookup that steps with many arguments had |
   | A job that staged in its directory of submission exited with 122 | Its own `slurm-N.out` grew during the import | `mayfly run` leaves out its standard output and error, as it does its reports. The growing log of another job still fails it |
-- **Test:** the last six tests of `test_slurm_jobs.py`.
+- **Test:** `test_slurm_jobs.py`, one for each row.
 - **Cost:** a listing of `/tmp` for each command that uses the default state directory.
-- **Failed attempts:** none.
+- **Failed attempts:** leaving out any log lost its earlier lines if COMMAND appended to the same name and the directory was staged back out, as another tester (a model) found.
+  Below a destination, only a log with the job's id in its name is now left out.

@@ -14,3 +14,5 @@ State: fixed
 - **Cost:** three calls of Slurm's clients for each bring-up, and for each step after a fault. Supervisors have one more request.
 - **Failed attempts:** the lower node count alone passed a test in which no step ran at the node's death. But Slurm 22.05 still listed a failed step 60 s later, also after
   `scancel`, and its processors blocked the next. So the step also gets `--overlap`.
+  The first version also took `--ntasks-per-core` for a size, and so silently started fewer tasks. It excluded a dead mount from steps with a range of nodes or
+  a `SLURM_HOSTFILE`, which then failed. Another tester (a model) found those. A step with more `--ntasks` than other nodes still uses the dead mount, since the wrapper does not count processors.

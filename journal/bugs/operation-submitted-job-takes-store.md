@@ -9,4 +9,4 @@ State: fixed
   has set still counts everywhere: a chain of jobs may rely on its mount path.
 - **Test:** `test_job_that_the_command_submits_has_its_own_store` in `test_slurm_jobs.py`; `StateDirectoryThatWasExportedForAnotherJobIsIgnored`.
 - **Cost:** none.
-- **Failed attempts:** none.
+- **Failed attempts:** the first rule made COMMAND lose its own store if the script had unset Slurm's variables, or changed `JOB_ID`. Another tester (a model) found that.

@@ -45,6 +45,13 @@ bool is_started_by_batch_script(const VariableLookup& get_value) {
   return get_value("ENVIRONMENT") == "BATCH";
 }
 
+std::string find_job_id(const VariableLookup& get_value) {
+  for (const char* name : kJobIdVariables) {
+    if (std::string job_id = get_value(name); !job_id.empty()) return job_id;
+  }
+  return {};
+}
+
 uint32_t find_last_restart_count(const std::string& prefix) {
   uint32_t last_count = 0;
   for (const std::string& path : list_own_directories(prefix)) {
@@ -68,16 +75,17 @@ std::string get_state_directory_variable(const VariableLookup& get_value) {
   if (!record.ends_with(":" + path)) return path;
   const std::string job = record.substr(0, record.size() - path.size() - 1);
   const size_t separator = job.find('=');
-  if (separator == std::string::npos) return is_started_by_batch_script(get_value) ? "" : path;
-  const std::string job_id = get_value(job.substr(0, separator).c_str());
+  const bool is_in_batch_job = is_started_by_batch_script(get_value);
+  if (separator == std::string::npos)
+    return is_in_batch_job && !find_job_id(get_value).empty() ? "" : path;
+  const std::string name = job.substr(0, separator);
+  if (name == "JOB_ID" && !is_in_batch_job) return path;  // Scripts use that name too.
+  const std::string job_id = get_value(name.c_str());
   return job_id.empty() || job_id == job.substr(separator + 1) ? path : "";
 }
 
 std::filesystem::path find_default_state_directory(const VariableLookup& get_value) {
-  std::string job_id;
-  for (const char* name : kJobIdVariables) {
-    if (job_id.empty()) job_id = get_value(name);
-  }
+  std::string job_id = find_job_id(get_value);
   if (job_id.empty()) return get_default_prefix() + "default";
   std::ranges::replace(job_id, '/', '_');
   const std::string path = get_default_prefix() + job_id;

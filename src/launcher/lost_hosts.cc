@@ -19,18 +19,18 @@ constexpr ControlTimeouts kSupervisorTimeouts{.connect = 300ms};
 
 /// What the options of a step say about its size and nodes.
 struct StepRequest {
-  std::optional<uint32_t> node_count;  ///< The minimum.
+  std::optional<uint32_t> node_count;  ///< The maximum.
   std::optional<uint32_t> task_count;
-  bool has_task_density = false;  ///< Such as --ntasks-per-node.
-  bool names_nodes = false;
+  bool has_tasks_per_node = false;
+  bool names_nodes = !get_variable("SLURM_HOSTFILE").empty();
   bool is_exclusive = !get_variable("SLURM_EXCLUSIVE").empty();
   std::string excluded_list;
 };
 
-/// `text` may go on after the number, as in "2-4". Any other form is too large for a job.
+/// Returns the last number of a range such as "2-4". Any other form is too large for a job.
 uint32_t parse_count(const std::string& text) {
   uint32_t count = 0;
-  return absl::SimpleAtoi(text.substr(0, text.find('-')), &count) ? count : UINT32_MAX;
+  return absl::SimpleAtoi(text.substr(text.find('-') + 1), &count) ? count : UINT32_MAX;
 }
 
 StepRequest parse_request(const std::vector<SrunOption>& options) {
@@ -40,7 +40,8 @@ StepRequest parse_request(const std::vector<SrunOption>& options) {
     if (option.matches('n', "--ntasks")) request.task_count = parse_count(option.value);
     if (option.matches('x', "--exclude")) request.excluded_list = option.value;
     request.is_exclusive |= option.name.starts_with("--exclus");
-    request.has_task_density |= option.name.starts_with("--ntasks-");
+    request.has_tasks_per_node |=
+        option.name.starts_with("--ntasks-per-n") || option.name.starts_with("--tasks-");
     request.names_nodes |= option.matches('w', "--nodelist") || option.matches('r', "--relative") ||
                            option.matches('F', "--nodefile") || option.name.starts_with("--jobid");
   }
@@ -56,7 +57,12 @@ void resize_step(const StepRequest& request, uint32_t node_count, CommandLine& a
   if (task_count.empty()) task_count = fmt::to_string(initial_count);
   for (const char* name : {"SLURM_NTASKS", "SLURM_NPROCS", "SLURM_NTASKS_PER_NODE"})
     ::unsetenv(name);
-  if (request.task_count || request.has_task_density) return;
+  if (request.task_count) return;
+  if (request.has_tasks_per_node) {
+    ::dprintf(STDERR_FILENO, "mayfly: srun starts fewer tasks, on the %u remaining nodes of %u\n",
+              node_count, initial_count);
+    return;
+  }
   arguments.insert(arguments.end(), {"--ntasks=" + task_count, "--overcommit"});
   // The step that has lost the node keeps its processors on the others for a minute or more.
   if (!request.is_exclusive) arguments.emplace_back("--overlap");
@@ -134,7 +140,8 @@ Result<CommandLine> avoid_lost_hosts(const std::string& srun, CommandLine argume
     }
   }
   // A step that may need those nodes runs there, since its program need not use the mount.
-  if (usable_count < request.node_count.value_or(request.task_count.value_or(1))) {
+  const uint32_t default_count = request.has_tasks_per_node ? UINT32_MAX : 1;
+  if (usable_count < request.node_count.value_or(request.task_count.value_or(default_count))) {
     usable_count += std::exchange(dead_mount_names, {}).size();
   }
   if (usable_count == 0 || (!has_lost_nodes && dead_mount_names.empty())) return arguments;

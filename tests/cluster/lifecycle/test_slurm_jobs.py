@@ -62,7 +62,12 @@ def test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node(sta
         srun -N2 -n2 {PRINT_TASK} part
         srun -N3 -n3 {PRINT_TASK} whole
         srun -N1 -n1 -w node1 {PRINT_TASK} named
-        echo all steps ended""", store_options="--log-dir logs")
+        srun --ntasks-per-core=1 {PRINT_TASK} per_core
+        srun --ntasks-per-node=1 {PRINT_TASK} per_node
+        srun -N2-3 -n12 {PRINT_TASK} range
+        printf 'node%s\\n' 0 1 2 > hosts
+        SLURM_HOSTFILE=hosts srun --distribution=arbitrary {PRINT_TASK} listed
+        echo all steps ended""", "--exclusive", store_options="--log-dir logs")
     job.wait_for_output("waiting")
     processes = slurm.hosts["node1"].find_processes()
     signal_processes([pid for pid in processes if processes[pid] == "mayfly-data"], signal.SIGKILL)
@@ -72,7 +77,9 @@ def test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node(sta
     assert len(list_task_nodes(job, "default")) == 3
     assert "node1" not in list_task_nodes(job, "default")
     assert list_task_nodes(job, "part") == ["node0", "node2"]
-    assert list_task_nodes(job, "whole") == ["node0", "node1", "node2"]
+    assert [len(list_task_nodes(job, name)) for name in ("per_core", "range")] == [3, 12]
+    for name in ("whole", "per_node", "listed"):
+        assert list_task_nodes(job, name) == ["node0", "node1", "node2"]
     assert list_task_nodes(job, "named") == ["node1"]
 
 
@@ -129,11 +136,22 @@ def test_program_is_found_in_a_working_directory_in_the_store(start_slurm):
     assert job.read_output().count("found in  the store") == 2
 
 
-def test_log_of_the_job_is_no_input(start_slurm):
+@pytest.mark.parametrize("stage_out", ["", "--stage-out /input ."], ids=["input", "in_place"])
+def test_log_of_the_job_is_no_input(start_slurm, stage_out):
     job = submit_command(start_slurm(2), "echo staged: $(ls $MAYFLY_ROOT/input).",
-                         store_options="--stage-in . /input")
+                         store_options=f"--stage-in . /input {stage_out}")
     assert job.wait_for_end() == "COMPLETED"
     assert "staged: command." in job.read_output()
+
+
+def test_log_that_the_command_appends_to_keeps_its_lines(store, tmp_path):
+    log = tmp_path / "archive/history"
+    log.parent.mkdir()
+    log.write_text("earlier\n")
+    with open(log, "a") as output:
+        store.run_job(2, "--stage-in", log.parent, "/work", "--stage-out", "/work", log.parent,
+                      "--", "sh", "-c", "echo later >> $MAYFLY_ROOT/work/history", stdout=output)
+    assert log.read_text() == "earlier\nlater\n"
 
 
 def test_mpich_launcher_leaves_the_cores_to_the_steps_of_workers(start_slurm):

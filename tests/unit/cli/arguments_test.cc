@@ -92,6 +92,8 @@ TEST(ArgumentsTest, StateDirectoryThatWasExportedForAnotherJobIsIgnored) {
   EXPECT_EQ(find_directory("SLURM_JOB_ID=41:/variable", script), default_directory);
   EXPECT_EQ(find_directory(":/variable", script), default_directory);
   EXPECT_EQ(find_directory(":/variable", step), "/variable");
+  EXPECT_EQ(find_directory(":/variable", {{"ENVIRONMENT", "BATCH"}}), "/variable");
+  EXPECT_EQ(find_directory("JOB_ID=1:/variable", {{"JOB_ID", "2"}}), "/variable");
   EXPECT_EQ(find_directory("SLURM_JOB_ID=42:/variable", script), "/variable");
   EXPECT_EQ(find_directory("SLURM_JOB_ID=41:/other", script), "/variable");
   EXPECT_EQ(find_directory("SLURM_JOB_ID=41:/variable", {}), "/variable");
