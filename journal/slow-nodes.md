@@ -57,10 +57,15 @@ A fixed rate would delay the third real fault of a night. So an action is refund
 simulation in which a load moved between two nodes every 12 s, ten times, the store acted twice. Ten faults of 45 s were all acted on. The
 budget is the leader's, and an election resets it.
 
+It first covered evictions too, with a delay of at most 30 s. An independent tester (a model) failed one link five times, and repaired it after
+each eviction: the stalls were 7.4, 7.7, 17.5, 27.8 and 37.6 s, against 7.1 to 8.0 s before. A quick recovery is no evidence of load
+if the link passed nothing. Only retirements have the budget now.
+
 ## Late renewals
 
-The leader used to postpone an expiry only if two nodes were heard by other voters but not by itself. One now suffices. A failed link
-between a node and the leader therefore stalls for four leases instead of one, as any other failed link does. Retries alternate between two
+The leader used to postpone an expiry only if two nodes were heard by other voters but not by itself. One now suffices, until 4 s after
+its last renewal. The first version allowed four leases: the same tester measured 8.2 and 8.6 s for a failed link to the leader, against 2.3 and
+2.5 s before, and at 1,000 nodes it would have been 32 s. Retries alternate between two
 connections, since TCP holds all frames behind a lost one.
 
 ## Results
@@ -78,5 +83,5 @@ One run each, on one busy machine.
 
 - A renewal still waits for a long callback of either partition, and 2 s of that are silence.
 - A reader still asks for more bytes at once than its link can take. That now costs only time.
-- Foreign traffic that overflows a queue of under 5 ms looks like a lossy link. Only the budget limits those evictions.
+- Foreign traffic that overflows a queue of under 5 ms looks like a lossy link. Nothing limits those evictions.
 - A node that is retired by mistake loses its primaries, and so its local writes, for the rest of the job.

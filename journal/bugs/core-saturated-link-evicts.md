@@ -8,13 +8,13 @@ State: open
   overflowed their own switch port got idle nodes evicted, and so did the test suite's load.
 - **Cause:** Slow echoes sufficed for an eviction, a reporter's own stalls and losses could pass for the peer's, and nothing
   limited the evictions. One lost segment delayed all retries of a renewal.
-- **Fix:** In part. [Only a failed path evicts](../slow-nodes.md), a third node confirms other verdicts, and the actions have a budget. A node that
-  other voters hear keeps its membership for four leases.
+- **Fix:** In part. [Only a failed path evicts](../slow-nodes.md), a third node confirms other verdicts, and retirements have a budget. A node that
+  other voters hear keeps its membership for 4 s.
 - **Remains:** A node is still evicted if no voter hears it for a whole lease, as when each of its packets queues for 2 s.
   `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/unit/replication` shows that at 256 KiB/s.
 - **Test:** In `tests/unit/membership`:
   `DataPathTest.LackOfProcessorTimeEvictsNobody`, `LossesOfTheMeasuringNodesAffectNoOtherNode`, `LateRenewalOfANodeThatOtherVotersHearEvictsNobody` and `SuspicionBudgetTest`.
-- **Cost:** A failed link to the leader stalls for 8 s instead of 2. After two wrong verdicts, an eviction takes up to 30 s longer. A loaded
+- **Cost:** A failed link to the leader stalls for 4 s instead of 2, up to 256 nodes. A loaded
   node can still be retired. Three messages have new fields.
 - **Failed attempts:** At 12 Mbit/s on real daemons. With one migration page in flight for the whole node, 4 of 4 runs
   had an eviction: one flow fills the link's queue. Pausing an urgent migration while peers measure its node, and

@@ -55,6 +55,16 @@ TEST(LeaseTableTest, WaitsForAHolderWhoseClockIsThreePercentSlower) {
   EXPECT_TRUE(leases.is_expired({0}));
 }
 
+TEST(LeaseTableTest, RelayedRenewalOfOneNodeDoesNotExtendALongLease) {
+  const TimePoint start;
+  LeaseTable leases(2, 8s, start);
+  for (Duration elapsed{}; elapsed <= 8300ms; elapsed += 100ms) {
+    leases.advance_time(start + elapsed);
+    leases.record_relayed_renewal({1});
+  }
+  EXPECT_TRUE(leases.is_expired({1}));
+}
+
 TEST(VotersTest, AreSpreadOverDomainsAndStayUntilEvicted) {
   View view({0, 0, 0, 1, 1, 1, 2, 2, 2}, 9);
   std::vector<NodeId> voters;

@@ -325,20 +325,31 @@ TEST(SuspicionBudgetTest, SuspectsThatRecoverSoonEndTheActions) {
   check_rule("suspicions_unlimited", is_correct, {.completes_backfills = true});
 }
 
-TEST(SuspicionBudgetTest, LastingFaultsDelayNoEviction) {
+TEST(SuspicionBudgetTest, LastingFaultsAreRefunded) {
   LoadedCluster cluster({.completes_backfills = true});
   move_slow_link(cluster, 45s);
   EXPECT_EQ(cluster.count_actions(), 10);
-  cluster.get_network().set_link_faults({6}, kReceiveMtu);
-  EXPECT_TRUE(cluster.wait_for_eviction({6}, kMaxStall));
 }
 
-TEST(SuspicionBudgetTest, ExhaustedBudgetDelaysAnEvictionByAtMost30Seconds) {
+TEST(SuspicionBudgetTest, NoEvictionWaitsForTheBudget) {
   LoadedCluster cluster({.completes_backfills = true});
-  for (const Duration duration : {12s, 25s, 35s}) move_slow_link(cluster, duration);
-  cluster.get_network().set_link_faults({6}, kReceiveMtu);
-  EXPECT_FALSE(cluster.wait_for_eviction({6}, kMaxStall));
-  EXPECT_TRUE(cluster.wait_for_eviction({6}, 30s));
+  move_slow_link(cluster, 12s);
+  cluster.start_client({6}, kNonVoter);
+  for (int round = 0; round < 9; ++round) {
+    SCOPED_TRACE(round);
+    if (round % 3 == 0) {
+      cluster.block_link({6}, kNonVoter);
+    } else {
+      cluster.get_network().set_link_faults(
+          kNonVoter, round % 3 == 1 ? kReceiveMtu : LinkFaults{.packet_loss_probability = 0.2});
+    }
+    const uint64_t eviction_count = cluster.count_evictions();
+    ASSERT_TRUE(
+        cluster.run_until([&] { return cluster.count_evictions() > eviction_count; }, kMaxStall));
+    cluster.get_network().unblock_all_links();
+    cluster.get_network().clear_link_faults(kNonVoter);
+    cluster.run_for(15s);
+  }
 }
 
 TEST(DataPathTest, BadLinkCausesExactlyOneEviction) {
@@ -526,18 +537,10 @@ TEST(DataPathTest, LeaderThatLosesTheRenewalsOfSeveralNodesPostponesTheirEvictio
 TEST(DataPathTest, LateRenewalOfANodeThatOtherVotersHearEvictsNobody) {
   check_rule("relayed_renewals_ignored", [](LoadedCluster& cluster) {
     drop_renewals_to_leader(cluster, {kNonVoter});
-    cluster.run_for(6s);
+    cluster.run_for(3s);
     drop_renewals_to_leader(cluster, {});
     return cluster.wait_for_all_leases() && cluster.count_evictions() == 0;
   });
-}
-
-TEST(DataPathTest, NodeThatDiesWhileItsRenewalIsLateIsEvictedAfterOneLease) {
-  LoadedCluster cluster;
-  drop_renewals_to_leader(cluster, {kNonVoter});
-  cluster.run_for(3s);
-  cluster.crash_node(kNonVoter);
-  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 2300ms));
 }
 
 TEST(DataPathTest, StalledConnectionToTheLeaderCostsNoLease) {

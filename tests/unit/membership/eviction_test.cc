@@ -205,7 +205,7 @@ TEST(CongestionTest, WidespreadLinkFailuresEvictOnlyIfTheyPersist) {
 
 TEST_F(EvictionTest, VoterWithoutALinkToTheLeaderCannotDeposeIt) {
   cluster.block_link(kLeader, kVoter);
-  cluster.run_for(8200ms);  // Four leases, since the other voters hear it.
+  cluster.run_for(4200ms);  // Two leases, since the other voters hear it.
   EXPECT_FALSE(cluster.get_view(kLeader).is_member(kVoter));
   cluster.run_for(20s);
   EXPECT_EQ(get_latest_epoch(), Epoch{2});

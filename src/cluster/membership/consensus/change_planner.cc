@@ -117,11 +117,6 @@ void ChangePlanner::record_change(const ViewChange& change) {
   for (const NodeId node : change.evicted) {
     backoff_.record_eviction(node, context_.executor.get_time());
   }
-  for (const JoinedNode& joined : change.joined) {
-    if (context_.view.is_storage_member(joined.node)) {
-      budget_.record_recovery(joined.node, context_.executor.get_time());
-    }
-  }
   if (!term_) return;
   for (const NodeId node : change.reinstated) term_->disks.clear_health(node);
   for (const JoinedNode& joined : change.joined) {
@@ -167,7 +162,7 @@ void ChangePlanner::plan_retirements(ViewChange& change, const RenewalRequests& 
   } else if (poll_member_renewals()) {
     if (!disk_node) slow_node_ = starved_node ? *starved_node : suspect->node;
     change.retired.push_back(disk_node ? *disk_node : *slow_node_);
-    if (suspect && slow_node_ == suspect->node) term_->suspects.record_action(*suspect);
+    if (suspect && slow_node_ == suspect->node) term_->suspects.record_retirement(*suspect);
   }
   change.resumes_withdrawal = view.is_withdrawal_deferred();
 }

@@ -18,8 +18,6 @@ constexpr Duration kMaxCongestionDuration = 20s;
 /// Lets the other reports of a congestion arrive before the first one counts.
 constexpr Duration kMinPathReportAge = 400ms;
 constexpr Duration kPathReportLifetime = 2s;
-/// Calls wait for an eviction, so it must precede the default I/O timeout.
-constexpr Duration kMaxEvictionDelay = 30s;
 
 }  // namespace
 
@@ -56,12 +54,12 @@ bool LinkMonitor::evaluate_reports(Duration delay) {
   const Duration now = leases_.get_service_time();
   if (now < next_evaluation_time_) return false;
   next_evaluation_time_ = now + get_timeout_factor(view_.get_node_count()) * kEvaluationInterval;
-  evaluate_failed_links(std::min(delay, kMaxEvictionDelay));
+  evaluate_failed_links();
   evaluate_degraded_paths(delay);
   return true;
 }
 
-void LinkMonitor::evaluate_failed_links(Duration delay) {
+void LinkMonitor::evaluate_failed_links() {
   const Duration now = leases_.get_service_time();
   reported_peers_.clear();
   failed_peers_.clear();
@@ -70,7 +68,7 @@ void LinkMonitor::evaluate_failed_links(Duration delay) {
       if (!is_renewing(reporter) || !is_renewing(peer)) continue;
       reported_peers_[reporter].insert(peer);
       reported_peers_[peer].insert(reporter);
-      if (now - failure_time < kMinFailureDuration + delay) continue;
+      if (now - failure_time < kMinFailureDuration) continue;
       failed_peers_[reporter].insert(peer);
       failed_peers_[peer].insert(reporter);
     }
@@ -93,8 +91,7 @@ void LinkMonitor::evaluate_degraded_paths(Duration delay) {
   if (reported_nodes.size() > kMaxFaultyNodeCount) return;
   for (const auto& [path, period] : path_reports_) {
     const auto [peer, reporter] = path;
-    const Duration min_age =
-        kMinPathReportAge + (period.has_failed ? std::min(delay, kMaxEvictionDelay) : delay);
+    const Duration min_age = kMinPathReportAge + (period.has_failed ? 0s : delay);
     if (now - period.start_time < min_age || !is_renewing(reporter)) continue;
     (period.has_failed ? failed_path_reporters_ : slow_path_reporters_)[peer].insert(reporter);
   }

@@ -41,7 +41,7 @@ class LinkMonitor {
   void record_degraded_path(NodeId reporter, const DegradedPathReport& report);
 
   /// Evaluates the reports, at a limited rate. Returns whether it did; the next methods then apply.
-  /// A report counts `delay` later than usual, and one of a failure at most 30 s later.
+  /// A report of a slow path counts `delay` later than usual.
   bool evaluate_reports(Duration delay);
 
   /// Returns the node to evict: that with the most failed links, or else with the most failed data
@@ -72,7 +72,7 @@ class LinkMonitor {
   std::optional<Suspect> select_worst_node(const PeerSets& confirmed, const PeerSets& reported,
                                            NodeId leader,
                                            absl::FunctionRef<bool(NodeId)> is_eligible) const;
-  void evaluate_failed_links(Duration delay);
+  void evaluate_failed_links();
   void evaluate_degraded_paths(Duration delay);
   void track_congestion();
 

@@ -21,10 +21,6 @@ bool SuspicionBudget::Action::is_counted(TimePoint now) const {
 
 void SuspicionBudget::record_action(NodeId suspect, TimePoint now) {
   std::erase_if(actions_, [&](const Action& action) { return !action.is_counted(now); });
-  // The eviction of a node that has just been retired concerns the same fault.
-  std::erase_if(actions_, [&](const Action& action) {
-    return action.suspect == suspect && !action.has_recovered;
-  });
   actions_.push_back({suspect, now});
 }
 

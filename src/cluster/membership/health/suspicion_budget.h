@@ -7,8 +7,9 @@
 
 namespace mayfly {
 
-/// Limits the evictions and retirements for bad links in the whole store. Each starts a
-/// re-protection, whose load could cause the next wrong verdict.
+/// Limits the retirements for slow links in the whole store. Each starts a re-protection, whose
+/// load could cause the next wrong verdict. A failed link is no suspicion, and calls wait for its
+/// eviction.
 ///
 /// An action is refunded once its suspect has stayed faulty for 30 s. One that recovers sooner was
 /// probably only loaded, and counts for 10 minutes. Beyond two actions that count, a report must

@@ -13,8 +13,11 @@ constexpr Duration kMaxTimeStep = 2 * kHeartbeatInterval;
 // The leader's clock may run faster than a holder's by one part in this many.
 constexpr int kDriftDivisor = 32;
 
+/// If only one node is affected, its link to the leader may have failed, and calls wait for its
+/// eviction. The limit covers TCP's retransmissions, which do not grow with the lease.
+constexpr Duration kMaxLateRenewalAge = 4s;
+
 // In lease durations. Within this time, a leader with a degraded data path is evicted itself.
-// After it, the node's link to the leader counts as failed.
 constexpr int kMaxPostponedAgeFactor = 4;
 
 }  // namespace
@@ -50,10 +53,21 @@ bool LeaseTable::is_expired(NodeId node) const {
 }
 
 bool LeaseTable::is_expiry_postponed(NodeId node) const {
+  const auto was_relayed_within = [&](const Lease& lease, Duration period) {
+    return lease.relayed_at && service_time_ - *lease.relayed_at < period;
+  };
+  const Duration max_age = kMaxPostponedAgeFactor * lease_duration_;
   const Lease& lease = leases_[node.value];
-  return !lease.is_revoked && get_age(node) < kMaxPostponedAgeFactor * lease_duration_ &&
-         lease.relayed_at && service_time_ - *lease.relayed_at < lease_duration_ &&
-         !is_bug_planted("relayed_renewals_ignored");
+  if (lease.is_revoked || get_age(node) >= max_age || !was_relayed_within(lease, lease_duration_) ||
+      is_bug_planted("relayed_renewals_ignored")) {
+    return false;
+  }
+  return get_age(node) < kMaxLateRenewalAge ||
+         std::ranges::any_of(
+             leases_,
+             [&](const Lease& other) {
+               return &other != &lease && was_relayed_within(other, max_age);
+             });
 }
 
 }  // namespace mayfly

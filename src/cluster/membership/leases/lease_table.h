@@ -27,7 +27,8 @@ class LeaseTable {
   bool renew_lease(NodeId node);
 
   /// Records that a renewal of `node` reached another voter. The node is then alive, so its expiry
-  /// is postponed for a bounded time.
+  /// is postponed: briefly, or for longer if several nodes are affected, since the leader's own
+  /// link may then be losing packets.
   void record_relayed_renewal(NodeId node) { leases_[node.value].relayed_at = service_time_; }
 
   /// Refuses further renewals, so that the lease expires.

@@ -31,7 +31,7 @@ void SuspectEvictor::plan_change(ViewChange& change) {
     spdlog::warn("revoking the lease of node {}: its link to node {} has failed", suspect->node,
                  suspect->witness);
     leases_.revoke_lease(suspect->node);
-    record_action(*suspect);
+    verifier_.set_witness(suspect->node, suspect->witness);
     if (!is_bug_planted("suspects_evicted_together")) {
       revoked_lease_.emplace(suspect->node, view.get_lease_id(suspect->node));
     }
@@ -45,7 +45,7 @@ std::optional<Suspect> SuspectEvictor::select_slow_node() const {
   return revoked_lease_ ? std::nullopt : links_.select_slow_node(context_.self);
 }
 
-void SuspectEvictor::record_action(Suspect suspect) {
+void SuspectEvictor::record_retirement(Suspect suspect) {
   verifier_.set_witness(suspect.node, suspect.witness);
   budget_.record_action(suspect.node, context_.executor.get_time());
 }

@@ -20,9 +20,9 @@ class SuspectEvictor {
   /// before the evictions of `change` are selected.
   void plan_change(ViewChange& change);
 
-  /// Returns a node to retire for its slow links. Call `record_action` if it is retired.
+  /// Returns a node to retire for its slow links. Call `record_retirement` if it is retired.
   std::optional<Suspect> select_slow_node() const;
-  void record_action(Suspect suspect);
+  void record_retirement(Suspect suspect);
 
  private:
   /// Returns whether a member other than `suspect` can be evicted now.
