@@ -108,11 +108,17 @@ TEST(VotersTest, EvictedThirdDomainKeepsOneVoteUnlessItHasExited) {
               ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{2}));
   for (int round = 0; round < 2; ++round) {
     update_voters(view, voters);
-    EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{6}));
+    EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{2},
+                                    NodeId{5}, NodeId{6}));
   }
-  view.apply_change({.evicted = {{0}, {1}}});
+  View rejoined_view = view;
+  std::vector<NodeId> rejoined_voters = voters;
+  rejoined_view.apply_change({.joined = {{.node = {6}}}});
+  update_voters(rejoined_view, rejoined_voters);
+  EXPECT_THAT(rejoined_voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{6}));
+  view.apply_change({.evicted = {{0}}});
   update_voters(view, voters);
-  EXPECT_THAT(voters, ElementsAre(NodeId{3}, NodeId{4}, NodeId{2}, NodeId{5}));
+  EXPECT_THAT(voters, ElementsAre(NodeId{3}, NodeId{1}, NodeId{4}, NodeId{2}, NodeId{5}));
 }
 
 TEST(ViewLogTest, SetsTheAddressOfARestartedNodeAndIgnoresAnInvalidChange) {

@@ -115,7 +115,7 @@ bool recovers_after_pause_and_crash(uint32_t domain_size, uint32_t crashed_domai
 }
 
 TEST(DomainLossTest, PausedDomainCompletesTheQuorumAfterTheCrashOfAnother) {
-  for (const uint32_t domain_size : {2, 3}) {
+  for (const uint32_t domain_size : {2, 3, 4}) {
     for (const uint32_t domain : {0, 1}) {
       for (const bool announces_exit : {false, true}) {
         EXPECT_TRUE(recovers_after_pause_and_crash(domain_size, domain, announces_exit))
@@ -127,13 +127,11 @@ TEST(DomainLossTest, PausedDomainCompletesTheQuorumAfterTheCrashOfAnother) {
                             [] { return recovers_after_pause_and_crash(2, 1, true); }));
 }
 
-TEST(DomainLossTest, StoreSurvivesOneCrashAfterAnotherOnceADomainHasDiedSilently) {
+TEST(DomainLossTest, StoreSurvivesTheCrashOfTwoVotersOnceADomainHasDiedSilently) {
   TestCluster cluster(make_options(3, 3));
   const uint64_t file_count = fill_store(cluster, 5);
-  for (const uint32_t rank : {6, 7, 8}) cluster.crash_node({rank}, /*announces_exit=*/false);
-  cluster.restore_protection();
-  for (const uint32_t rank : {3, 1, 4, 2}) {
-    cluster.crash_node({rank}, /*announces_exit=*/false);
+  for (const std::vector<uint32_t>& ranks : {std::vector{6U, 7U, 8U}, {3, 4}, {1}}) {
+    for (const uint32_t rank : ranks) cluster.crash_node({rank}, /*announces_exit=*/false);
     cluster.restore_protection();
   }
   expect_files(cluster, file_count);

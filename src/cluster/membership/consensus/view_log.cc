@@ -17,18 +17,20 @@ constexpr Duration kFetchRetryInterval = 100ms;
 /// TCP doubles its retransmission timeout throughout a link's fault, so a connection from that time
 /// can stay silent for as long again.
 constexpr Duration kLongAbsence = 5s;
+constexpr size_t kVoterCountBesideAbsentVoter = kMaxVoterCount + 1;
 
 std::optional<NodeId> select_absent_voter(const View& view, std::span<const NodeId> voters,
                                           std::span<const NodeId> exited_nodes) {
   absl::btree_map<uint32_t, size_t> member_counts;
   for (const NodeId node : view.get_members())
     ++member_counts[view.get_domains().get_domain_id(node)];
-  // With fewer members, the crash of one would leave no quorum without the absent voter.
-  const auto has_two_members = [](const auto& entry) { return entry.second >= 2; };
-  if (member_counts.size() != 2 || !std::ranges::all_of(member_counts, has_two_members) ||
-      is_bug_planted("paused_domain_loses_its_vote")) {
+  if (member_counts.size() != 2 || is_bug_planted("paused_domain_loses_its_vote"))
     return std::nullopt;
-  }
+  // It may be dead, so the members alone must survive as many crashes as they would without it.
+  const auto [smaller, larger] =
+      std::minmax(member_counts.begin()->second, member_counts.rbegin()->second);
+  if (smaller < kVoterCountBesideAbsentVoter / 2 && !(smaller == 2 && larger == 2))
+    return std::nullopt;
   const auto found = std::ranges::find_if(voters, [&](NodeId voter) {
     return !member_counts.contains(view.get_domains().get_domain_id(voter)) &&
            std::ranges::count(exited_nodes, voter) == 0;
@@ -58,8 +60,14 @@ void update_voters(const View& view, std::vector<NodeId>& voters,
   const auto has_half_of_voters = [&](NodeId node) {
     return 2 * count_domain_voters(node) >= std::ssize(voters);
   };
-  while (voters.size() < std::min<size_t>(kMaxVoterCount, view.get_member_count())) {
+  const size_t max_count = absent_voter ? kVoterCountBesideAbsentVoter : kMaxVoterCount;
+  while (voters.size() < std::min<size_t>(max_count, view.get_member_count())) {
     voters.push_back(select_candidate());
+  }
+  while (voters.size() > max_count) {
+    const auto last =
+        std::ranges::max_element(voters.rbegin(), voters.rend(), {}, count_domain_voters);
+    voters.erase(std::prev(last.base()));
   }
   // A domain that has rejoined takes its voters back. The last ones yield, since the first leads.
   for (auto index = std::ssize(voters) - 1; index >= 0; --index) {

@@ -15,10 +15,10 @@ inline constexpr size_t kMaxVoterCount = 5;
 /// evicted or that rule removes it. Replacements come from the domains with the fewest voters,
 /// oldest lease first.
 ///
-/// If evictions leave two domains of at least two members each, either has two voters, and an
-/// evicted voter of a third domain stays as the last one, unless it is among `exited_nodes`. This
-/// *absent voter* never leads. If it was only paused, it completes a quorum after either domain
-/// dies.
+/// If evictions leave two domains of at least three members each, or of exactly two, either has
+/// that many voters, and an evicted voter of a third domain stays as the last one, unless it is
+/// among `exited_nodes`. This *absent voter* never leads. If it was only paused, it completes a
+/// quorum after either domain dies.
 void update_voters(const View& view, std::vector<NodeId>& voters,
                    std::span<const NodeId> exited_nodes = {});
 
