@@ -50,6 +50,8 @@ retirement saves because it waits for no lease. The third node can also reduce "
   within 10 s. Small messages that return within 5 ms now count too.
 - Taking a node's reinstatement as its recovery, for the budget. A real daemon first probes its disk for 30 s, which the membership
   tests do not model, so no retirement would ever have counted as wrong. A real run's log showed it.
+- Never evicting for a slow link. With 1 Mbit/s, an independent tester (a model) saw a healthy node's `open` wait 90 s for the retired node's dirty
+  pages. A metadata call to such a node that has waited 8 s now evicts it, and it rejoins as a retired node. Starved daemons stay exempt.
 
 ## The budget
 

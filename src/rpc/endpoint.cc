@@ -283,7 +283,8 @@ void Endpoint::probe_slow_calls() {
                make_frame(FrameKind::kProbe, call.call_id, encode(call.message_type)));
     if (call.channel == Channel::kControl || call.channel == Channel::kEcho) continue;
     if (std::has_single_bit(call.age_ticks) || call.age_ticks % kMaxObserverIntervalTicks == 0) {
-      control_.slow_call_observer_(call.peer);
+      const bool is_small = call.channel == Channel::kMetadata;
+      control_.slow_call_observer_(call.peer, is_small ? call.age_ticks * tick_interval_ : 0s);
     }
   }
 }

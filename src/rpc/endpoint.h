@@ -144,9 +144,9 @@ class Endpoint {
   /// Returns the peers that were recently disconnected for silence and have not answered since.
   std::vector<NodeId> get_unreachable_peers() const;
 
-  /// Calls `observer` with the peer of each slow call, at growing intervals, except for calls on
-  /// the control and echo channels. `observer` must not use the endpoint.
-  void set_slow_call_observer(std::function<void(NodeId)> observer) {
+  /// Calls `observer` with the peer of each slow call, at growing intervals, except on the control
+  /// and echo channels. The age is 0 except on the metadata one. It must not use the endpoint.
+  void set_slow_call_observer(std::function<void(NodeId, Duration)> observer) {
     slow_call_observer_ = std::move(observer);
   }
 
@@ -213,7 +213,7 @@ class Endpoint {
   // The rest is used only in `control_`.
   alignas(64) std::vector<Endpoint*> partitions_{this};
   bool is_sending_stopped_ = false;
-  std::function<void(NodeId)> slow_call_observer_ = [](NodeId) {};
+  std::function<void(NodeId, Duration)> slow_call_observer_ = [](NodeId, Duration) {};
 
   /// Guards the members below between the other partitions, which the control partition excludes.
   alignas(64) SpinningMutex peer_mutex_;

@@ -56,9 +56,9 @@ class LoadedCluster : public MembershipCluster {
         [=, this] { get_executor(client).spawn(run_client(client, server, flow)); });
   }
 
-  void start_download(NodeId client, NodeId server) {
+  void start_download(NodeId client, NodeId server, Channel channel = Channel::kData) {
     get_executor(client).post(
-        [=, this] { get_executor(client).spawn(run_download(client, server)); });
+        [=, this] { get_executor(client).spawn(run_download(client, server, channel)); });
   }
 
   void start_all_clients(NodeId server, uint32_t clients_per_node = 1) {
@@ -87,8 +87,9 @@ class LoadedCluster : public MembershipCluster {
   uint64_t retirement_count = 0;
 
  private:
-  Task<> run_download(NodeId client, NodeId server) {
-    std::ignore = co_await get_endpoint(client).call(server, DownloadRequest{});
+  Task<> run_download(NodeId client, NodeId server, Channel channel) {
+    std::ignore =
+        co_await get_endpoint(client).call(server, DownloadRequest{}, {.channel = channel});
   }
 
   Task<> run_client(NodeId client, NodeId server, uint32_t flow) {
@@ -249,6 +250,24 @@ TEST(DataPathTest, RetiredNodeIsEvictedOnceItsLinkPassesNoData) {
   cluster.run_for(20s);
   cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
   EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, kMaxStall));
+}
+
+// The replies take 31 s, like those of a node that first has to write back its dirty pages.
+TEST(DataPathTest, RetiredNodeWhoseSlowLinkBlocksACallIsEvictedAndRejoins) {
+  check_rule("slow_link_blocks_calls",
+             [](LoadedCluster& cluster) {
+               cluster.start_client(kClient, kNonVoter);
+               cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+               EXPECT_TRUE(cluster.wait_for_retirement(kNonVoter, kMaxStall));
+               cluster.run_for(10s);
+               for (int count = 0; count < 64; ++count) {
+                 cluster.start_download({6}, kNonVoter, Channel::kMetadata);
+               }
+               const bool is_evicted = cluster.wait_for_eviction(kNonVoter, 11s);
+               EXPECT_TRUE(cluster.wait_for_all_leases(15s));
+               return is_evicted;
+             },
+             {.completes_backfills = true});
 }
 
 TEST(DataPathTest, SlowNodeRejoinsRetiredAfterAPause) {

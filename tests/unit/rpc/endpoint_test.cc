@@ -116,7 +116,7 @@ TEST_F(EndpointTest, CountsOnlyTheTrafficWithOtherNodes) {
 
 TEST_F(EndpointTest, ReportsASlowCallAtGrowingIntervals) {
   std::vector<NodeId> peers;
-  client.endpoint.set_slow_call_observer([&](NodeId peer) { peers.push_back(peer); });
+  client.endpoint.set_slow_call_observer([&](NodeId peer, Duration) { peers.push_back(peer); });
   ASSERT_TRUE(run_call(Echo{"fast", 200}));
   ASSERT_TRUE(run_call(Echo{"control", 2000}, {.channel = Channel::kControl}));
   EXPECT_THAT(peers, IsEmpty());

@@ -28,12 +28,16 @@ ChangePlanner::ChangePlanner(MembershipContext& context)
   context_.log.add_observer(
       [this](const ViewChange& change, std::span<const ShardId>) { record_change(change); });
   context_.endpoint.handle_messages<DegradedPathReport>(
-      [this](NodeId reporter, DegradedPathReport report) {
-        if (term_ && context_.leader_tracker.get_leader() == context_.self &&
-            context_.view.get_lease_id(report.peer) == report.peer_lease_id) {
-          term_->links.record_degraded_path(reporter, report);
-        }
-      });
+      [this](NodeId reporter, DegradedPathReport report) { record_report(reporter, report); });
+  // A retirement does not end the waits for a node's dirty pages and appends, which need its link.
+  context_.endpoint.handle_messages<BlockedCallReport>([this](NodeId reporter,
+                                                              BlockedCallReport report) {
+    if (term_ && context_.view.is_retired(report.peer) &&
+        verifier_.has_degraded_path(report.peer) && !term_->processors.is_starved(report.peer) &&
+        !is_bug_planted("slow_link_blocks_calls")) {
+      record_report(reporter, {report.peer, report.peer_lease_id, /*has_failed=*/true});
+    }
+  });
   context_.endpoint.handle_messages<RelayedRenewal>([this](NodeId, RelayedRenewal renewal) {
     if (term_ && context_.view.is_member(renewal.node)) {
       term_->leases.record_relayed_renewal(renewal.node);
@@ -111,6 +115,13 @@ ViewChange ChangePlanner::plan_replacement(NodeId node, const RenewalRequest& re
                 [&](NodeId member) { return !context_.processes.has_exited(member); });
   change.exited = change.evicted;
   return view.validate_change(change) ? change : ViewChange();
+}
+
+void ChangePlanner::record_report(NodeId reporter, const DegradedPathReport& report) {
+  if (term_ && context_.leader_tracker.get_leader() == context_.self &&
+      context_.view.get_lease_id(report.peer) == report.peer_lease_id) {
+    term_->links.record_degraded_path(reporter, report);
+  }
 }
 
 void ChangePlanner::record_change(const ViewChange& change) {

@@ -52,6 +52,7 @@ class ChangePlanner {
     std::optional<Duration> retirement_request_time;  ///< Since when one is due, in service time.
   };
 
+  void record_report(NodeId reporter, const DegradedPathReport& report);
   void record_change(const ViewChange& change);
   void revoke_leases(const RenewalRequests& requests);
   std::vector<NodeId> select_evictions(size_t max_count) const;

@@ -48,6 +48,15 @@ struct DegradedPathReport {
   bool has_failed = false;  ///< The path passes no data, or loses much of it.
 };
 
+/// From a member to the leader: a metadata call to the retired `peer` has waited for many seconds.
+struct BlockedCallReport {
+  static constexpr std::string_view kName = "membership.blocked_call";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  NodeId peer;
+  LeaseId peer_lease_id;
+};
+
 /// From a voter to the leader: `node` has asked the voter for a lease, so it is alive but has had
 /// no timely answer from the leader.
 struct RelayedRenewal {

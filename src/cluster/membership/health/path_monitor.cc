@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMeasurementTimeout = 4500ms;
 constexpr Duration kSchedulingInterval = 250ms;
 constexpr size_t kMaxInvestigationCount = 4;
+/// Of a metadata call. A transfer that began before the retirement has been repeated elsewhere.
+constexpr Duration kBlockedCallAge = 8s;
 
 // A path passes with a few fast echoes, or with more that are not slow.
 constexpr Duration kFastRoundTrip = 2ms;
@@ -104,11 +106,18 @@ PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
       });
   endpoint.handle_calls<PathVerificationRequest>(
       [this](CallContext&, PathVerificationRequest request) { return verify_path(request); });
-  endpoint.set_slow_call_observer([this](NodeId peer) { record_slow_call(peer); });
+  endpoint.set_slow_call_observer(
+      [this](NodeId peer, Duration age) { record_slow_call(peer, age); });
   context_.executor.spawn(run_scheduler());
 }
 
-void PathMonitor::record_slow_call(NodeId peer) {
+void PathMonitor::record_slow_call(NodeId peer, Duration age) {
+  if (age >= kBlockedCallAge && context_.view.is_retired(peer)) {
+    context_.executor.post(
+        [this, report = BlockedCallReport{peer, context_.view.get_lease_id(peer)}] {
+          context_.endpoint.send(context_.leader_tracker.get_leader(), report);
+        });
+  }
   if (investigated_peers_.contains(peer) || is_bug_planted("data_path_ignored")) return;
   slow_peers_.insert(peer);
   slow_call_recorded_.notify_all();

@@ -52,7 +52,7 @@ class PathMonitor {
   /// Of the path to a peer with those to the references.
   enum class Comparison : uint8_t { kSimilar, kNeedsConfirmation, kWorse };
 
-  void record_slow_call(NodeId peer);
+  void record_slow_call(NodeId peer, Duration age);
   Task<> run_scheduler();
   void start_investigations();
   Task<> investigate_peer(NodeId peer);

@@ -17,6 +17,10 @@ class ProcessorTable {
 
   void record_health(NodeId node, ProcessorHealth health) { processors_[node] = health; }
 
+  bool is_starved(NodeId node) const {
+    return processors_.contains(node) && processors_.at(node).is_starved;
+  }
+
   /// Returns a storage member that should be retired now.
   std::optional<NodeId> select_node_to_retire() const;
 

@@ -39,6 +39,11 @@ PathState RejoinVerifier::poll_verification(NodeId node) {
   return PathState::kUnverified;
 }
 
+bool RejoinVerifier::has_degraded_path(NodeId node) {
+  const Record& record = records_[node];
+  return record.healthy_count == 0 && (record.witness || record.usable_count > 0);
+}
+
 NodeId RejoinVerifier::select_verifier(NodeId node) {
   const std::optional<NodeId> witness = records_[node].witness;
   if (witness && context_.view.is_member(*witness)) return *witness;

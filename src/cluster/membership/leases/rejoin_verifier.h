@@ -26,6 +26,9 @@ class RejoinVerifier {
   void clear_witness(NodeId node) { records_[node].witness.reset(); }
   bool has_witness(NodeId node) { return records_[node].witness.has_value(); }
 
+  /// Returns whether the path to `node` was reported or measured, and has not been healthy since.
+  bool has_degraded_path(NodeId node);
+
   /// Returns the result of the recent measurements of `node`, and starts one if it is due.
   PathState poll_verification(NodeId node);
 
