@@ -100,6 +100,13 @@ class Recording:
                     and operation.end and operation.end - operation.start > limit_seconds):
                 raise AssertionError(f"{operation} took longer than {limit_seconds} s")
 
+    def check_recovery(self, repair_time: float, limit_seconds: float) -> None:
+        """Raises if any call on a live node had a longer part after the Unix time `repair_time`."""
+        for operation in load_history(self.log_directory):
+            if (operation.node not in self._cluster.crashed_ranks and operation.end
+                    and operation.end - max(operation.start, repair_time) > limit_seconds):
+                raise AssertionError(f"{operation} took over {limit_seconds} s after the repair")
+
     def _get_host_rank(self, rank: int) -> int:
         return rank - rank % 2 if self._shares_nodes else rank
 

@@ -17,8 +17,9 @@ OBSERVATION_SECONDS = 10
 # The measurement of a busy node can take 18 s, and other tests share the machine.
 STALL_LIMIT_SECONDS = 40
 # The calls of an evicted node wait for the end of its fault, which lasts until the others have made
-# progress. `check_stalls` limits the calls of the others.
+# progress. `check_stalls` limits the calls of the others, and `check_recovery` its own.
 DAEMON_OPTIONS = ("--io-timeout=1h",)
+RECOVERY_LIMIT_SECONDS = 60  # The default I/O timeout.
 
 
 def drop_large_packets(cluster, rank):
@@ -50,12 +51,14 @@ def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_
         time.sleep(OBSERVATION_SECONDS)
         recording.wait_for_progress(other_ranks)
         cluster.wait_until_protected(absent_ranks=[rank])
+    repair_time = time.time()
     cluster.wait_until_protected()
     recording.wait_for_progress()
     recording.check_promises(reader_ranks=[rank, other_ranks[0]])
     bulk_writes.check_promises()
     for load in (recording, bulk_writes):
         load.check_stalls(STALL_LIMIT_SECONDS)
+        load.check_recovery(repair_time, RECOVERY_LIMIT_SECONDS)
     assert cluster.read_evicted_ranks() == [rank]
 
 

@@ -129,9 +129,11 @@ def test_crash_while_a_link_is_degraded(start_cluster, fault):
         cluster.wait_until_evicted([FAULTY_RANK])
         load.crash_node()
         load.wait_for_progress(cluster.network.get_other_ranks([FAULTY_RANK, CRASHED_RANK]))
+    repair_time = time.time()
     load.check_promises()
     for recording in load.recordings.values():
         recording.check_stalls(DEFAULT_IO_TIMEOUT_SECONDS)
+        recording.check_recovery(repair_time, DEFAULT_IO_TIMEOUT_SECONDS)
     assert cluster.read_evicted_ranks() == [FAULTY_RANK, CRASHED_RANK]
 
 
