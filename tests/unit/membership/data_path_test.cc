@@ -270,6 +270,23 @@ TEST(DataPathTest, RetiredNodeWhoseSlowLinkBlocksACallIsEvictedAndRejoins) {
              {.completes_backfills = true});
 }
 
+// journal/bugs/core-slow-link-blocks-recalls.md
+TEST(ExpectedFailureTest, SlowLinkBlocksARecallForAtMost10Seconds) {
+  LoadedCluster cluster({.completes_backfills = true});
+  cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+  for (int count = 0; count < 64; ++count) {
+    cluster.start_download({6}, kNonVoter, Channel::kMetadata);
+  }
+  // The queued replies keep their delays. The first echoes pass, so the retirement takes over 8 s.
+  cluster.run_for(100ms);
+  cluster.get_network().set_link_faults(kNonVoter, {});
+  cluster.run_for(1400ms);
+  cluster.get_network().set_link_faults(kNonVoter, kSlowLink);
+  const bool is_evicted = cluster.wait_for_eviction(kNonVoter, kMaxStall);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted), "is_evicted");
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 6s));
+}
+
 TEST(DataPathTest, SlowNodeRejoinsRetiredAfterAPause) {
   check_rule("slow_node_kept_out", [](LoadedCluster& cluster) {
     cluster.get_executor(kNonVoter).set_paused(true);
