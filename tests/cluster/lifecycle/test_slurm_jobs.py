@@ -55,6 +55,18 @@ def test_step_keeps_its_task_count_after_the_loss_of_a_node(start_slurm, job_opt
     assert len(list_task_nodes(job, "counted")) == 2
 
 
+def test_step_with_a_size_runs_after_the_loss_of_an_idle_node(start_slurm):
+    slurm = start_slurm(3)
+    job = submit_command(slurm, f"""{WAIT}
+        srun --ntasks-per-node=1 {PRINT_TASK} per_node
+        srun -n2 {PRINT_TASK} counted
+        echo all steps ended""", "--ntasks-per-node=2")
+    lose_node(slurm, job, "node2")
+    job.wait_for_output("all steps ended")
+    assert list_task_nodes(job, "per_node") == ["node0", "node1"]
+    assert len(list_task_nodes(job, "counted")) == 2
+
+
 def test_steps_avoid_the_mount_of_a_crashed_daemon_unless_they_need_its_node(start_slurm):
     slurm = start_slurm(3)
     job = submit_command(slurm, f"""{WAIT}
