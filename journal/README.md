@@ -8,9 +8,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Checkpoint
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
+- [With two stage-outs into one archive directory, a restart can omit a result or restore it twice](bugs/checkpoint-command-result-in-shared-archive-is-misplaced.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
 - [A declared generation is skipped if it is overwritten before its copy, and has no clone](bugs/checkpoint-generation-is-skipped.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [In a resumed job, `mv` replaces an earlier directory that shares a name with its source](bugs/checkpoint-mv-replaces-similar-directory.md)
 - [On an overloaded NFS client, a first checkpoint was once never committed](bugs/checkpoint-nfs-never-commits.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
@@ -27,11 +29,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
+- [Up to 256 MiB of lent pages count as each large reader's memory](bugs/client-lent-pages-count-as-worker-memory.md)
 - [Under the preload library, a lock or `mmap` fails without a free descriptor number](bugs/client-lock-needs-free-descriptor.md)
 - [A descriptor of the read mount shows its mount to calls that bypass the library](bugs/client-read-mount-descriptor-is-visible.md)
 - [A lock that bypasses the library outlasts the close of a descriptor of the read mount](bugs/client-read-mount-lock-ends-late.md)
 - [A subprocess that is killed and reaped at once can make its parent's complete mapped file partial](bugs/client-reaped-subprocess-of-mapper.md)
 - [A watcher without the preload library misses the writes, opens and closes of preloaded processes](bugs/client-shared-memory-write-raises-no-event.md)
+- [During an outage, the timeouts of a preloaded process's threads add up](bugs/client-threads-add-up-move-timeouts.md)
 - [A complete file is partial if its node dies within a round trip of its close](bugs/client-unmapped-file-is-partial.md)
 - [A preloaded `write` gives `EIO` if another thread's direct system call moves its file offset](bugs/client-write-fails-beside-direct-seek.md)
 
@@ -62,6 +66,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
+- [A call that needs the dirty pages of a node with a very slow link waits up to 15 s](bugs/core-slow-link-blocks-recalls.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
 - [Three of 100,000 simulator seeds fail](bugs/core-three-simulator-seeds-fail.md)
 - [`O_TRUNC` of a huge file gives `EIO` in a loaded store](bugs/core-truncate-visits-every-shard.md)
@@ -97,7 +102,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Without the preload library, a `read` that fails after its first bytes returns their count](bugs/mount-plain-read-hides-error.md)
 - [A range lock can give `ENOLCK` or `EINVAL` on a node that only writes a file which other nodes extend](bugs/mount-range-lock-gives-enolck.md)
 - [A mapping of the read mount misses its own node's unsynced writes](bugs/mount-read-mount-mapping-misses-local-writes.md)
-- [A rewrite of a file that preloaded processes keep reading can stall for 60 s](bugs/mount-rewrite-beside-readers-stalls.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
 - [After a concurrent create, `/proc` shows a descriptor of an existing file as deleted](bugs/mount-shared-create-shows-deleted.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
@@ -115,6 +119,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
 - [A bring-up in an emulated guest hung once, and so did `down` and `doctor`](bugs/operation-guest-bring-up-hangs.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
+- [A step with more `--ntasks` than intact nodes runs on a crashed daemon's node](bugs/operation-large-step-uses-dead-mount.md)
 - [With `--launcher mpi`, a node that dies while Open MPI starts fails the bring-up despite `--min-nodes`](bugs/operation-node-death-during-mpi-launch.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [Open MPI's session directory can remain in `/tmp`](bugs/operation-open-mpi-session-remains.md)
@@ -130,8 +135,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A call that hangs in the archive can change a directory's mtime or mode after the stage-out](bugs/staging-call-in-flight-changes-directory.md)
 - [The empty result of a worker that dies from `SIGPIPE` counts as closed](bugs/staging-empty-inherited-result-is-ok.md)
+- [A stage-out in place keeps the files that the job has deleted](bugs/staging-in-place-keeps-deleted-files.md)
 - [A log or lock file is partial if a signal ends one of its holders](bugs/staging-pool-log-is-partial.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
+- [The merge of a large report cannot be cancelled](bugs/staging-report-merge-cannot-be-cancelled.md)
 - [A write through an input symlink that leaves the staged tree changes the archive's file](bugs/staging-symlink-changes-archive.md)
 
 ## Fixed bugs
@@ -309,6 +316,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
 - [A restart can publish a `_SUCCESS` file beside an earlier version of a part](bugs/checkpoint-success-file-precedes-rewritten-part.md)
 - [A new leader commits a generation whose result was removed unsaved](bugs/checkpoint-successor-commits-skipped-generation.md)
+- [Synced appends to a closed result are dropped if another write follows](bugs/checkpoint-synced-appends-are-dropped.md)
 - [A log that was synced before each checkpoint blocked all commits](bugs/checkpoint-synced-log-blocks-commits.md)
 - [A log with one unsynced record lost its synced records beside each declared marker](bugs/checkpoint-synced-log-keeps-old-version.md)
 - [After a kill of the whole job, a temporary result fails the resumed job](bugs/checkpoint-temporary-result-fails-resumed-job.md)
@@ -574,6 +582,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A new descriptor inherits the `F_OFD_SETLK` locks of a closed one](bugs/mount-ofd-lock-is-inherited.md)
 - [`open` gives `EAGAIN` just as a restarted daemon mounts](bugs/mount-open-gives-eagain-during-restart.md)
 - [An `open` waited 1 s after a `chown` of a file that had just been closed](bugs/mount-open-stalls-after-chown-of-closed-file.md)
+- [An `O_RDWR` open waited for all dirty pages of other nodes](bugs/mount-open-waits-for-remote-writebacks.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [In the cached mode, a page fault during truncates of two nodes can raise `SIGBUS`](bugs/mount-page-fault-during-resize-raises-sigbus.md)
 - [A partition beyond `--io-timeout` damaged a mapped file whose program made no call](bugs/mount-partition-damages-idle-mapping.md)
@@ -602,6 +611,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A lock that is taken and released by `rename` gets two holders](bugs/mount-rename-lock-has-two-holders.md)
 - [The same `rename` succeeds on several nodes if their kernels have an outdated entry for the new name](bugs/mount-rename-to-outdated-name-has-two-winners.md)
 - [`opendir` and `chmod` gave `ENOENT` for a directory that `rename` keeps replacing](bugs/mount-replaced-directory-is-absent.md)
+- [A rewrite beside preloaded readers stalled for 60 s](bugs/mount-resize-waits-for-forgotten-inode.md)
 - [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
 - [After `truncate`, `SEEK_END` gives the old size](bugs/mount-revalidation-undoes-truncate.md)
 - [`RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored, where `/proc` does not show the call](bugs/mount-rwf-append-ignored.md)
@@ -779,6 +789,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A dead node's precopies of deleted files outlast the next commit](bugs/staging-deleted-precopies-outlast-commit.md)
 - [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
 - [The copy of a committed file within the archive ignored `--archive-bandwidth`](bugs/staging-duplicate-ignores-bandwidth.md)
+- [Emptying the archive directory stops all saving](bugs/staging-emptied-archive-stops-all-saving.md)
 - [Results in a directory that has stayed empty are never precopied](bugs/staging-empty-directory-is-never-saved.md)
 - [An empty log fails a job that has a pool or a pipeline](bugs/staging-empty-log-fails-job.md)
 - [A new, excluded input file made a restart bring back removed files](bugs/staging-excluded-input-restores-deleted-checkpoint-file.md)

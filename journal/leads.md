@@ -58,7 +58,7 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - 750 daemons of 64 MiB stall for 11 s on the shared checkpoint. Every open file is polled each 250 ms.
 - A remote append stalls for 5 s while a last page sits in a pipe.
 - `copy_file_range` from the read mount may give `EXDEV` on Linux 4.18.
-- A stage-out in place keeps files that the job has deleted, such as zarr's erased chunks, and copies symlinks into discarded directories. It names neither.
+- A stage-out copies symlinks into discarded directories without naming them.
 - For an ordinary user, `x/../f` works although `x` has mode 0.
 - A stage-out once blamed a healthy archive for aborted daemons.
 - A slow migration may give `ENOSPC`, a slow `scontrol` may skip the site's `SrunProlog`, and UCX's relocation mode may bypass the library's `mmap`.

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from support.expected_failures import require_success
 from support.precopies import kill_job
 from support.staging import read_report
 from support.system import BIN_DIRECTORY
@@ -176,3 +177,23 @@ def test_results_are_saved_again_after_their_archive_is_emptied(store, run_attem
         echo 2 > results/late; commit
         if {BIN_DIRECTORY}/mayfly recover {project}/results >&2; then exit 1; fi""", "kill")
     assert run_attempt("cat results/a/early results/late") == ["1", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an entry with an earlier result's name makes the move a repetition")
+def test_mv_moves_into_an_earlier_directory_with_an_equal_entry(run_attempt, project):
+    with require_success():
+        run_attempt("mkdir -p results/done; echo 0 > results/done/log; commit")
+        run_attempt("mkdir scan; echo 1 > scan/log; mv scan results/done")
+    assert read_results(project) == {"done/log": ["0"], "done/scan/log": ["1"]}
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a command's publication does not record its store path")
+def test_result_of_a_command_is_restored_only_in_its_own_directory(run_attempt, project):
+    paths = ["/slices", "/masks"]
+    with require_success():
+        run_attempt(f"""mkdir slices masks; touch slices/slice masks/mask
+            {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2; commit""",
+                    "kill", paths)
+    assert run_attempt("echo slices/* masks/*", 0, paths) == ["slices/slice", "masks/mask"]
