@@ -169,13 +169,13 @@ def test_stage_out_command_copies_earlier_results(run_attempt, project, store_pa
 
 
 @pytest.mark.parametrize("removal", ["rm -rf results", "mv results old"])
-def test_results_are_saved_again_after_their_archive_is_emptied(store, run_attempt, project,
-                                                                removal):
+def test_results_are_saved_again_after_their_archive_is_emptied(run_attempt, project, removal):
+    """The loop ends once the daemons have locked the new precopy directory."""
     (project / "results").mkdir()
     run_attempt(f"""mkdir -p results/a; echo 1 > results/a/early; commit
         (cd {project}; until {removal}; do :; done; mkdir results)
         echo 2 > results/late; commit
-        if {BIN_DIRECTORY}/mayfly recover {project}/results >&2; then exit 1; fi""", "kill")
+        while flock -n {project}/results/.mayfly-*.precopy/lock true; do sleep 0.1; done""", "kill")
     assert run_attempt("cat results/a/early results/late") == ["1", "2"]
 
 
