@@ -72,7 +72,7 @@ connections, since TCP holds all frames behind a lost one.
 
 ## Results
 
-One run each, on one busy machine.
+On one busy machine. The first row has two runs, the second three, and the others one.
 
 | Case | Before | After |
 |---|---|---|

@@ -30,6 +30,14 @@ def lose_packets(cluster, rank):
     return cluster.network.lose_packets(rank, percent=20)
 
 
+def start_loads(cluster, other_ranks):
+    recording = Recording(cluster)
+    bulk_writes = Recording(cluster, "bulk", other_ranks[:2], workers_per_node=1)
+    recording.wait_for_progress()
+    bulk_writes.wait_for_progress(operation_count=30)
+    return recording, bulk_writes
+
+
 @pytest.mark.parametrize("degrade_node, rank", [
     (drop_large_packets, NON_VOTER_RANK),
     (drop_large_packets, FIRST_LEADER_RANK),
@@ -39,10 +47,7 @@ def lose_packets(cluster, rank):
 def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_node, rank):
     cluster = start_cluster(node_count=NODE_COUNT, daemon_options=DAEMON_OPTIONS)
     other_ranks = cluster.network.get_other_ranks([rank])
-    recording = Recording(cluster)
-    bulk_writes = Recording(cluster, "bulk", other_ranks[:2], workers_per_node=1)
-    recording.wait_for_progress()
-    bulk_writes.wait_for_progress(operation_count=30)
+    recording, bulk_writes = start_loads(cluster, other_ranks)
     cluster.disconnected_ranks.add(rank)
     with degrade_node(cluster, rank):
         cluster.wait_until_evicted([rank])
@@ -66,10 +71,7 @@ def test_throttled_daemon_gives_up_its_copies_and_serves_its_workers(start_clust
     rank = NON_VOTER_RANK
     cluster = start_cluster(node_count=NODE_COUNT)
     other_ranks = cluster.network.get_other_ranks([rank])
-    recording = Recording(cluster)
-    bulk_writes = Recording(cluster, "bulk", other_ranks[:2], workers_per_node=1)
-    recording.wait_for_progress()
-    bulk_writes.wait_for_progress(operation_count=30)
+    recording, bulk_writes = start_loads(cluster, other_ranks)
     cluster.disconnected_ranks.add(rank)
     with cluster.nodes[rank].throttle_daemon(run_seconds=0.001, stop_seconds=0.2):
         cluster.wait_until_protected(absent_ranks=[rank])
