@@ -10,7 +10,7 @@ namespace {
 
 /// Sets only the passes. A checkpoint that cannot be read may need everything.
 RetainedPrecopies find_committed_passes(Archive& archive, const std::string& precopy_directory) {
-  const RetainedPrecopies all_passes{.first_committed_pass = 0};
+  RetainedPrecopies all_passes{.first_committed_pass = 0};
   const Result<std::vector<ControlLink>> links = read_control_links(archive, precopy_directory);
   if (!links) return all_passes;
   RetainedPrecopies passes{.last_committed_pass = links->empty() ? UINT64_MAX : 0};
