@@ -7,7 +7,8 @@ State: fixed
 - **Cause:** the daemon asked /proc for the exit status, which is gone once the process is reaped.
 - **Fix:** the library already listed its writable mappings in its session. It now also follows `mremap`, and announces an exit or
   `execve`. A listed mapping of a process that has gone without that announcement means a kill. A writeback
-  marks the file if it follows that kill, and precedes the release of the process's handle.
+  marks the file if it follows that kill, and precedes the release of the process's handle. So does an earlier, unsynced one, if no other
+  process of the node had the file open with `O_RDWR`. A second such tester showed the need: a `stat` writes the pages back.
 - **Test:** `tests/cluster/page_cache/test_old_kernels.py::test_killed_preloaded_mapper_is_detected_on_an_old_kernel`.
 - **Cost:** version 9 of the client protocol. If such a process is reaped first, its termination or its exit through an inline system
   call counts as a crash. A FLUSH at its death still shows the signal, so that does not concern Python, which keeps a descriptor.

@@ -242,6 +242,7 @@ SEPARATE = {
     "reaped_fork": lambda: reap_subprocess_beside_mapping("sleep 2; ", os.getpid),
     "late_execve": lambda: reap_subprocess_beside_mapping(
         "", lambda: (os.closerange(3, 64), time.sleep(0.7))),
+    "written_back": lambda: (store_without_descriptor(), subprocess.run(["cat", path]), die()),
     "killed_reader": kill_reader_beside_unsynced_stores,
     "mapping_after_execve": store_after_execve,
 }
@@ -597,6 +598,10 @@ def test_killed_child_whose_library_reports_its_mapping_is_detected(store, tmp_p
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_killed_reader_of_a_mapping_marks_nothing(store, tmp_path, number):
     assert not is_case_partial(store, tmp_path, "killed_reader", number)
+
+
+def test_killed_mapper_whose_pages_were_written_back_is_detected(store, tmp_path):
+    assert is_case_partial(store, tmp_path, "written_back", signal.SIGKILL)
 
 
 @pytest.mark.parametrize("name", ["vfork", "fork", "reaped_fork", pytest.param(

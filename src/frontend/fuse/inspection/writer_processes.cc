@@ -91,14 +91,16 @@ ThreadState WriterProcesses::take_ended_clients(FileId file) {
   return worst_state;
 }
 
-Task<> WriterProcesses::forget_killed_opener(FileHandle handle) {
+Task<ThreadState> WriterProcesses::take_killed_opener(FileHandle handle) {
   const Handle* const found = find_handle(handle);
-  if (found == nullptr || !found->is_mappable) co_return;
+  if (found == nullptr || !found->is_mappable) co_return ThreadState::kUnknown;
   const auto is_sibling = [&](const Handle* other) {
     return other != found && other->is_mappable && other->opener == found->opener;
   };
-  if (std::ranges::none_of(get_handles(found->file), is_sibling))
-    co_await take_killed_client(found->file, found->opener);
+  if (std::ranges::any_of(get_handles(found->file), is_sibling)) co_return ThreadState::kUnknown;
+  const bool has_stored = found->has_unsynced_own_writeback;
+  const ThreadState state = co_await take_killed_client(found->file, found->opener);
+  co_return has_stored ? state : ThreadState::kUnknown;
 }
 
 /// Returns false unless the session of `process` reports a mapping of the file of `handle`.
@@ -172,8 +174,13 @@ void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(han
 
 void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
   record_write_of_opener(handle);
-  for (Handle* const other : get_handles(file)) {
-    if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
+  std::vector<Handle*> handles = get_handles(file);
+  std::erase_if(handles, [](const Handle* other) { return !other->is_mappable; });
+  const bool has_one_opener = std::ranges::all_of(
+      handles, [&](const Handle* other) { return other->opener == handles.front()->opener; });
+  for (Handle* const other : handles) {
+    other->has_writeback = other->has_unsynced_writeback = true;
+    other->has_unsynced_own_writeback |= has_one_opener;
   }
 }
 
@@ -186,6 +193,7 @@ void WriterProcesses::record_sync(FileId file) {
   for (Handle* const handle : get_handles(file)) {
     for (auto& [process, writer] : handle->writers) writer.is_synced = true;
     handle->is_unwritten = handle->has_unsynced_writeback = false;
+    handle->has_unsynced_own_writeback = false;
   }
 }
 

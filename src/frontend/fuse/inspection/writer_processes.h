@@ -81,8 +81,8 @@ class WriterProcesses {
   Task<ThreadState> take_killed_mapper(FileId file);
 
   /// Precedes `remove_handle`. The writebacks of a mapping precede the release of its handle, so
-  /// later ones are not those of its dead opener.
-  Task<> forget_killed_opener(FileHandle handle);
+  /// later ones are not those of its dead opener. Returns a killed state if earlier ones must be.
+  Task<ThreadState> take_killed_opener(FileHandle handle);
 
   /// Returns whether /proc shows a known user of a mapping of `file` waiting for its writeback.
   Task<bool> is_writeback_awaited(FileId file);
@@ -103,8 +103,9 @@ class WriterProcesses {
     absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
     bool is_unwritten = false;   ///< The open emptied the file, and no write or fsync has followed.
     bool has_writeback = false;  ///< Of the file.
-    bool has_unsynced_writeback = false;               ///< Of the file.
-    bool has_opener_closed = false;                    ///< Any descriptor. Until then it has one.
+    bool has_unsynced_writeback = false;      ///< Of the file.
+    bool has_unsynced_own_writeback = false;  ///< No other process had opened it with O_RDWR.
+    bool has_opener_closed = false;           ///< Any descriptor. Until then it has one.
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
   };
 

@@ -260,8 +260,9 @@ Task<Status> FileOperations::release_file(fuse_file_info info) {
   }
   append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
                       append_modes_.lower_bound({info.fh + 1, 0}));
-  co_await writers_.forget_killed_opener(file.handle);
-  const ThreadState holder_state = writers_.remove_handle(file.id, file.handle);
+  const ThreadState opener_state = co_await writers_.take_killed_opener(file.handle);
+  const ThreadState holder_state =
+      std::max(opener_state, writers_.remove_handle(file.id, file.handle));
   if (is_killed(holder_state)) co_await mark_killed_writer(file, holder_state);
   co_await locks_.discard_fenced_stores(file);
   const Status closed = co_await file_system_.close_file(file.handle);
