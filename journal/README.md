@@ -8,7 +8,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Checkpoint
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
-- [With two stage-outs into one archive directory, a restart can omit a result or restore it twice](bugs/checkpoint-command-result-in-shared-archive-is-misplaced.md)
+- [With two stage-outs into one archive directory, a restart can restore a result twice](bugs/checkpoint-command-result-in-shared-archive-is-misplaced.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
 - [A declared generation is skipped if it is overwritten before its copy, and has no clone](bugs/checkpoint-generation-is-skipped.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)

@@ -310,14 +310,17 @@ class Recovery {
     return writer.write_report([](const ReportLine&) {});
   }
 
+  /// The `records` from `recovered_count` on are publications, which may be another stage-out's.
   Status update_result_lists(const AbandonedStageOut& stage_out,
-                             const std::vector<FileRecord>& records) {
+                             const std::vector<FileRecord>& records, size_t recovered_count) {
     ASSIGN_OR_RETURN(const auto links, read_control_links(archive_, stage_out.directory));
     for (const ControlLink& link : links) {
       if (!link.found_target) continue;
       const Status status = update_result_list(*link.found_target, [&](const LineHandler& on_line) {
-        for (const FileRecord& record : records)
-          on_line({stage_out.get_archive_directory(), record, "", stage_out.job.store_path});
+        for (size_t index = 0; index < records.size(); ++index) {
+          on_line({stage_out.get_archive_directory(), records[index], "",
+                   index < recovered_count ? stage_out.job.store_path : ""});
+        }
         return Status();
       });
       // A full archive must not prevent the publication, which needs no space.
@@ -363,7 +366,7 @@ class Recovery {
       byte_count += record.size;
     }
     RETURN_IF_ERROR(add_to_report(path, archive_directory, records));
-    RETURN_IF_ERROR(update_result_lists(stage_out, records));
+    RETURN_IF_ERROR(update_result_lists(stage_out, records, recovered_records.size()));
     // The job's restart looks for these lines only beside its own report.
     if (const std::string& job_path = stage_out.job.report_path;
         path == options_.report_path && path != job_path && has_carried_lines(job_path)) {

@@ -188,12 +188,19 @@ def test_mv_moves_into_an_earlier_directory_with_an_equal_entry(run_attempt, pro
     assert read_results(project) == {"done/log": ["0"], "done/scan/log": ["1"]}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a command's publication does not record its store path")
 def test_result_of_a_command_is_restored_only_in_its_own_directory(run_attempt, project):
     paths = ["/slices", "/masks"]
-    with require_success():
-        run_attempt(f"""mkdir slices masks; touch slices/slice masks/mask
-            {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2; commit""",
-                    "kill", paths)
+    run_attempt(f"""mkdir slices masks; touch slices/slice masks/mask
+        {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2; commit""", "kill", paths)
     assert run_attempt("echo slices/* masks/*", 0, paths) == ["slices/slice", "masks/mask"]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a command's publication does not record its store path")
+def test_publication_after_the_commit_is_not_restored_in_another_directory(run_attempt, project):
+    paths = ["/slices", "/masks"]
+    with require_success():
+        run_attempt(f"""mkdir slices masks; touch slices/first masks/mask; commit
+            touch slices/late; {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2
+            rm slices/late""", 1, paths)
+    assert run_attempt("ls masks", 0, paths) == ["mask"]
