@@ -17,3 +17,6 @@ State: fixed
   `test_killed_reader_of_a_mapping_marks_nothing` in `tests/cluster/staging/test_killed_writers.py`.
   Discarding the evidence at any release would lose it, since the release of the closed descriptor can precede
   the dying process's writebacks.
+  The second version probed every process with a listed mapping. A third such tester showed that a writeback between a reader's death and the
+  FLUSH of its descriptor then failed 14 to 19 of 20 complete results. Only a process that has closed a descriptor of the file is probed now:
+  see `test_writeback_during_the_exit_of_a_terminated_reader_marks_nothing`.

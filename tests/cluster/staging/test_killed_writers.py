@@ -674,3 +674,34 @@ def test_new_file_whose_writer_dies_after_the_marker_stops_the_restart(store, tm
     assert (archive / "model").read_text() == "whole\n"
     result = store.run_job(2, "--checkpoint", "/state", archive, "--", "true", expected_code=122)
     assert 'not closed or synced: "optimizer"' in result.stderr
+
+
+# Each writeback races with the exit of the reader, which still has the inherited descriptor.
+TERMINATED_READERS = """
+import mmap, os, signal, time
+
+for index in range(20):
+    descriptor = os.open(f"{os.environ['MAYFLY_ROOT']}/{index}", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 65536)
+    ready_reader, ready_writer = os.pipe()
+    if (reader := os.fork()) == 0:
+        mapping = mmap.mmap(descriptor, 0)
+        os.write(ready_writer, mapping[:1])
+        time.sleep(600)
+    os.read(ready_reader, 1)
+    with mmap.mmap(descriptor, 0) as mapping:
+        os.kill(reader, signal.SIGTERM)
+        for value in range(1, 30):
+            mapping[:] = bytes([value]) * len(mapping)
+            mapping.flush()
+    os.waitpid(reader, 0)
+    os.fsync(descriptor)
+    os.close(descriptor)
+"""
+
+
+def test_writeback_during_the_exit_of_a_terminated_reader_marks_nothing(store, tmp_path):
+    store.run_job(2, "--stage-out", "/", tmp_path / "archive", "--", sys.executable, "-c",
+                  TERMINATED_READERS)
+    assert all((tmp_path / "archive" / str(index)).read_bytes() == bytes([29]) * 65536
+               for index in range(20))

@@ -50,6 +50,23 @@ Task<> WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFile
   }
 }
 
+void WriterProcesses::record_client_flush(FileId file, pid_t process, ThreadState state) {
+  const auto found = sessions_.find(process);
+  if (found == sessions_.end()) return;
+  ClientSession& session = found->second;
+  if (state >= ThreadState::kExited) {
+    session.exit_state = state;
+    session.unsettled_files.erase(file);
+  } else if (session.mapped_files->contains(file)) {
+    // This bounds the set by the table's size.
+    if (session.unsettled_files.size() >= 2 * std::size(session.mapped_files->files)) {
+      absl::erase_if(session.unsettled_files,
+                     [&](FileId other) { return !session.mapped_files->contains(other); });
+    }
+    session.unsettled_files.insert(file);
+  }
+}
+
 /// Returns the state of `process` if its session reports a mapping of `file`, and no exit.
 Task<ThreadState> WriterProcesses::read_client_state(FileId file, pid_t process) {
   const auto session = sessions_.find(process);
@@ -75,7 +92,7 @@ Task<ThreadState> WriterProcesses::take_killed_client(FileId file, pid_t process
   if (const auto session = sessions_.find(process); session != sessions_.end() &&
                                                     (is_killed(state) || ended) &&
                                                     session->second.has_unsettled_mapping(file)) {
-    session->second.settled_files.insert(file);
+    session->second.unsettled_files.erase(file);
     if (!ended) co_return state;
   }
   co_return ended ? ended.mapped() : ThreadState::kUnknown;
@@ -237,11 +254,7 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   ThreadState state = co_await probe_.get_state(thread);
   const pid_t process = co_await probe_.get_process_id(thread);
   if (state == ThreadState::kUnknown) co_return {};
-  if (const auto session = sessions_.find(process);
-      session != sessions_.end() && state >= ThreadState::kExited) {
-    session->second.exit_state = state;
-    session->second.settled_files.insert(find_handle(handle)->file);
-  }
+  record_client_flush(find_handle(handle)->file, process, state);
   // Every descendant of `program 2> log` holds the empty log, which was not emptied for it.
   if (state == ThreadState::kTerminated && find_handle(handle)->is_unwritten &&
       !find_handle(handle)->writers.contains(process)) {

@@ -113,14 +113,17 @@ class WriterProcesses {
     const ipc::MappedFileTable* mapped_files = nullptr;
     std::shared_ptr<const MapperProbe> mapper;       ///< An `execve` ends the session too.
     ThreadState exit_state = ThreadState::kUnknown;  ///< As a FLUSH has shown it.
-    absl::flat_hash_set<FileId> settled_files;  ///< The process's end has been judged for them.
+    /// The mapped files of which the process has closed a descriptor, until its end has been judged
+    /// for them. The FLUSH of its exit does that for the others.
+    absl::flat_hash_set<FileId> unsettled_files;
 
     bool has_unsettled_mapping(FileId file) const {
       return mapped_files->contains(file) && mapped_files->is_ending == 0 &&
-             !settled_files.contains(file);
+             unsettled_files.contains(file);
     }
   };
 
+  void record_client_flush(FileId file, pid_t process, ThreadState state);
   ClientSession* find_session(pid_t process, const ipc::MappedFileTable* table);
   Task<ThreadState> read_client_state(FileId file, pid_t process);
   Task<ThreadState> take_killed_client(FileId file, pid_t process);
