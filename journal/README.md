@@ -866,6 +866,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A stage-in brought back files that the checkpoint had removed](bugs/staging-stage-in-restores-deleted-checkpoint-file.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
+- [A stage-out in place replaced the job's own log](bugs/staging-stage-out-replaces-job-log.md)
 - [Stage-out changed the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 - [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)
 - [The survivor of two nodes could not read input that had not arrived](bugs/staging-survivor-cannot-read-input.md)

@@ -16,4 +16,4 @@ State: fixed
 - **Test:** `test_slurm_jobs.py`, one for each row.
 - **Cost:** a listing of `/tmp` for each command that uses the default state directory.
 - **Failed attempts:** leaving out any log lost its earlier lines if COMMAND appended to the same name and the directory was staged back out, as another tester (a model) found.
-  Below a destination, only a log with the job's id in its name is now left out. Another one is staged in and back out as before, which replaces its later lines.
+  Staging such a log in again [lost the job's output](staging-stage-out-replaces-job-log.md), so the stage-out now reserves its path. Another one is staged in and back out as before, which replaces its later lines.

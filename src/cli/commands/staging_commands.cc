@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <climits>
 #include <set>
 
@@ -25,21 +24,6 @@ std::string read_link_target(const std::filesystem::path& path) {
   std::string target(PATH_MAX, '\0');
   target.resize(std::max<ssize_t>(::readlink(path.c_str(), target.data(), target.size()), 0));
   return target;
-}
-
-bool has_job_id(const std::string& file_name) {
-  return std::ranges::any_of(
-      std::array{"SLURM_JOB_ID", "SLURM_ARRAY_JOB_ID"}, [&](const char* name) {
-        const std::string job_id = get_variable(name);
-        return !job_id.empty() && file_name.find(job_id) != std::string::npos;
-      });
-}
-
-bool is_replaced_by_stage_out(const std::string& path, const std::vector<Transfer>& transfers) {
-  return std::ranges::any_of(transfers, [&](Transfer transfer) {
-    reserve_report_path(transfer, path);
-    return !transfer.reserved_paths.empty();
-  });
 }
 
 /// Resolving the mount itself would block on a paused node. After a restart it can be a symlink.
@@ -164,19 +148,14 @@ void reserve_report_paths(Transfer& transfer, const Arguments& arguments) {
     reserve_report_path(transfer, paths.report + ".carried");
     reserve_report_path(transfer, paths.report + ".carried-index");
   }
-  if (arguments.subcommand != Subcommand::kRun || transfer.direction != Direction::kStageIn ||
-      transfer.is_checkpoint) {
-    return;
-  }
+  if (arguments.subcommand != Subcommand::kRun || transfer.is_checkpoint) return;
   // Slurm puts the job's log into the directory of submission, where it would be a changing input.
+  // After a stage-out had replaced it, the job's output would go to an unlinked file.
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
     const std::string link = fmt::format("/proc/self/fd/{}", stream);
     std::error_code error;
-    if (!std::filesystem::is_regular_file(link, error)) continue;
-    const std::filesystem::path log = std::filesystem::read_symlink(link, error);
-    // Without its earlier contents, COMMAND's version of a shared log would replace them.
-    if (has_job_id(log.filename()) || !is_replaced_by_stage_out(log, arguments.transfers))
-      reserve_report_path(transfer, log);
+    if (std::filesystem::is_regular_file(link, error))
+      reserve_report_path(transfer, std::filesystem::read_symlink(link, error));
   }
 }
 

@@ -156,14 +156,29 @@ def test_log_of_the_job_is_no_input(start_slurm, stage_out):
     assert "staged: command." in job.read_output()
 
 
-def test_log_that_the_command_appends_to_keeps_its_lines(store, tmp_path):
+def run_job_with_staged_log(store, tmp_path, script, expected_code=0):
+    """Stages the directory of the job's log in and out. Returns the result and the log's text."""
     log = tmp_path / "archive/history"
     log.parent.mkdir()
     log.write_text("earlier\n")
     with open(log, "a") as output:
-        store.run_job(2, "--stage-in", log.parent, "/work", "--stage-out", "/work", log.parent,
-                      "--", "sh", "-c", "echo later >> $MAYFLY_ROOT/work/history", stdout=output)
-    assert log.read_text() == "earlier\nlater\n"
+        result = store.run_job(2, "--stage-in", log.parent, "/work", "--stage-out", "/work",
+                               log.parent, "--", "sh", "-c", script, stdout=output,
+                               expected_code=expected_code)
+    return result, log.read_text()
+
+
+def test_stage_out_in_place_keeps_the_output_in_the_log(store, tmp_path):
+    _, text = run_job_with_staged_log(
+        store, tmp_path, "find $MAYFLY_ROOT/work -type f -exec cat {} + > /dev/null; echo output")
+    assert text == "earlier\noutput\n"
+
+
+def test_result_with_the_path_of_the_log_fails_and_the_log_keeps_its_lines(store, tmp_path):
+    result, text = run_job_with_staged_log(
+        store, tmp_path, "echo later >> $MAYFLY_ROOT/work/history; echo output", expected_code=123)
+    assert text == "earlier\noutput\n"
+    assert "history" in result.stderr
 
 
 def test_mpich_launcher_leaves_the_cores_to_the_steps_of_workers(start_slurm):
