@@ -154,6 +154,7 @@ Status prepare_earlier_results(StageOutPlan& plan, const std::vector<Transfer>& 
   // The earlier reports have added lines.
   if (!moved.empty())
     RETURN_IF_ERROR(relocate_lines(plan.report_paths.report, control_directory, moved));
+  RETURN_IF_ERROR(staging::copy_removal_records(archive, plan, control_directory, moved));
   RETURN_IF_ERROR(resolve_withheld_results(plan, control_directory, !restores.empty()));
   if (!restores.empty()) return {};
   ASSIGN_OR_RETURN(const bool has_results,

@@ -305,6 +305,37 @@ Result<bool> abandon_earlier_results(Archive& archive, const StageOutPlan& plan,
   return has_results;
 }
 
+Status copy_removal_records(Archive& archive, const StageOutPlan& plan,
+                            const std::string& control_directory,
+                            const std::map<std::string, std::string>& new_directories) {
+  const RemovalRecords removals(archive, get_removal_directory(control_directory));
+  bool has_new_record = false;
+  for (const auto& directories : new_directories) {
+    for (const Transfer& stage_out : plan.transfers) {
+      if (stage_out.is_checkpoint || stage_out.archive_directory != directories.second) continue;
+      StageOutLines lines(plan, stage_out, control_directory);
+      ASSIGN_OR_RETURN(const std::string directory,
+                       lines.find_store_directory(archive, [](const ReportLine&) {}));
+      RETURN_IF_ERROR(lines.visit_lines([&](const ReportLine& line) -> Status {
+        const std::string path = join_path(directory, line.record.path);
+        const std::string original_path = join_path(directories.first, line.record.path);
+        const auto original = archive.get_attributes(original_path);
+        if (!original || original->type != EntryType::kRegular) return {};
+        ASSIGN_OR_RETURN(const auto state, removals.read_state(path, original_path, *original));
+        if (state != RemovalState::kCommitted) return {};
+        ASSIGN_OR_RETURN(const auto copy, find_entry(archive, get_file_path(line)));
+        if (!copy || copy->size != original->size) return {};
+        // The copy may have been replaced since.
+        const Result<uint64_t> checksum = read_checksum(archive, original_path, *original);
+        if (!checksum || *checksum != line.record.checksum) return {};
+        has_new_record = true;
+        return removals.add_committed_record(path, get_identity(*copy));
+      }));
+    }
+  }
+  return has_new_record ? removals.sync_records() : Status();
+}
+
 Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan) {
   const Transfer& checkpoint = *std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
   RemovalRecords removals(archive, get_removal_directory(checkpoint.precopy_directory));

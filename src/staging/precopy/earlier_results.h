@@ -4,6 +4,8 @@
 // staged out. staging/precopy/result_restorer.h restores them on demand. The drain's leader stores
 // an index of them in `kHiddenDirectory` before COMMAND starts.
 
+#include <map>
+
 #include "staging/transfer/environment.h"
 
 namespace mayfly::staging {
@@ -61,6 +63,12 @@ Status record_directory_stage_out(Archive& archive, const StageOutPlan& plan,
 /// that precede it. Returns whether there are any. It blocks.
 Result<bool> abandon_earlier_results(Archive& archive, const StageOutPlan& plan,
                                      const std::string& control_directory);
+
+/// Adds removal records for the copies of removed results, whose mtimes may differ from those of
+/// their originals. `new_directories` maps each original archive directory to its copy.
+Status copy_removal_records(Archive& archive, const StageOutPlan& plan,
+                            const std::string& control_directory,
+                            const std::map<std::string, std::string>& new_directories);
 
 /// Reads the result list of such a `plan`, and omits the stage-outs without results. It blocks.
 Result<ResultIndex> build_result_index(Archive& archive, const StageOutPlan& plan);

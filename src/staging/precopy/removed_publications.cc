@@ -44,14 +44,20 @@ Task<Status> RemovedPublications::update_records(ArchiveCaller call_archive, boo
     return visit_publications(
         archive, {stage_out_.precopy_directory, stage_out_.archive_directory},
         [&](const Publication& publication) {
-          files.push_back({join_path(stage_out_.store_path, publication.record.path),
-                           {publication.record.size, publication.mtime_ns}});
+          const FileIdentity version{publication.record.size, publication.mtime_ns};
+          files.push_back({join_path(stage_out_.store_path, publication.record.path), version});
+          // The stage-out may be that of one file.
+          if (publication.record.path == get_last_component(stage_out_.store_path))
+            files.push_back({stage_out_.store_path, version});
           return Status();
         });
   }));
   CO_RETURN_IF_ERROR(co_await find_removed_files(files));
   std::erase_if(files, [this](const PublishedFile& file) {
-    return file.is_removed == recorded_keys_.contains(file.compute_key());
+    const auto found = recorded_states_.find(file.compute_key());
+    if (found != recorded_states_.end()) return found->second == file.is_removed;
+    // With a `removal_directory`, an earlier attempt may have left a record of this version.
+    return !file.is_removed && stage_out_.removal_directory.empty();
   });
   const auto update_some = [&](Archive& archive) -> Status {
     const RemovalRecords records(archive, get_removal_directory(checkpoint.precopy_directory));
@@ -59,11 +65,10 @@ Task<Status> RemovedPublications::update_records(ArchiveCaller call_archive, boo
       const PublishedFile& file = files.back();
       if (file.is_removed) {
         RETURN_IF_ERROR(records.add_record(file.store_path, file.version, *checked_serial_));
-        recorded_keys_.insert(file.compute_key());
       } else {
         RETURN_IF_ERROR(records.erase_record(file.store_path, file.version));
-        recorded_keys_.erase(file.compute_key());
       }
+      recorded_states_[file.compute_key()] = file.is_removed;
       files.pop_back();
     }
     return {};

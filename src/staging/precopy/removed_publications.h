@@ -3,7 +3,7 @@
 // A file that `mayfly stage-out` has published is a result (see publication_journal.h), but has no
 // precopy that a commit could retire. So it gets a removal record once the job has removed it.
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "staging/job/drain_context.h"
 #include "staging/precopy/precopy_records.h"
@@ -36,7 +36,7 @@ class RemovedPublications {
 
   DrainContext& context_;
   const Transfer& stage_out_;
-  absl::flat_hash_set<uint64_t> recorded_keys_;
+  absl::flat_hash_map<uint64_t, bool> recorded_states_;  ///< `is_removed`, by key.
   std::optional<uint64_t> checked_serial_;  ///< The round that preceded the last update.
 };
 

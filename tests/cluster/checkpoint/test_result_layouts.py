@@ -204,3 +204,58 @@ def test_publication_after_the_commit_is_not_restored_in_another_directory(run_a
             touch slices/late; {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2
             rm slices/late""", 1, paths)
     assert run_attempt("ls masks", 0, paths) == ["mask"]
+
+
+@pytest.mark.parametrize("keeps_original", [True, False])
+def test_removed_result_does_not_return_in_a_copy_with_new_mtimes(run_attempt, project, tmp_path,
+                                                                  request, keeps_original):
+    run_attempt("mkdir results; echo 1 | tee results/removed > results/kept; commit", 1)
+    run_attempt("rm results/removed; commit", 1)
+    shutil.copytree(project, tmp_path / "copy", copy_function=shutil.copy)
+    if not keeps_original:
+        shutil.rmtree(project)
+    names = run_attempt("ls results", directory=tmp_path / "copy")
+    request.applymarker(pytest.mark.xfail(not keeps_original, strict=True, raises=AssertionError,
+                                          reason="a removal record identifies a file by its mtime"))
+    assert names == ["kept"]
+
+
+def test_abandoned_version_is_restored_after_a_command_has_published_it(run_attempt, project):
+    create = "mkdir results; echo 1 > results/table; touch -d @1 results/table"
+    run_attempt(create, 1)
+    run_attempt(f"""{create}; {BIN_DIRECTORY}/mayfly stage-out /results {project}/results >&2
+        commit""", "kill")
+    assert run_attempt("cat results/table") == ["1"]
+
+
+def test_published_and_removed_single_file_does_not_return(run_attempt, project):
+    run_attempt(f"""echo 1 > table; {BIN_DIRECTORY}/mayfly stage-out /table {project}/results >&2
+        rm table; commit""", 1, ["/table"], expected_code=123)
+    assert run_attempt("echo 2 >> table; cat table", 0, ["/table"]) == ["2"]
+
+
+def remove_control_file(project, pattern):
+    """Removes the one matching file of the checkpoint, which earlier releases did not write."""
+    (path,) = project.glob(f"state/.mayfly-checkpoint/{pattern}")
+    path.unlink()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an earlier release did not record that the store path is a directory")
+def test_earlier_release_result_with_the_name_of_its_directory(run_attempt, project):
+    with require_success():
+        run_attempt("mkdir results; echo 1 > results/results; commit", 1)
+        remove_control_file(project, "directory-*")
+        file_type = run_attempt("stat -c %F results")
+    assert file_type == ["directory"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an earlier release did not record the location of its results")
+def test_earlier_release_results_move_with_their_checkpoint(run_attempt, project, tmp_path):
+    with require_success():
+        run_attempt("mkdir results; echo 1 > results/table; commit", 1)
+        remove_control_file(project, "outputs.jsonl")
+        project.rename(tmp_path / "moved")
+        names = run_attempt("mkdir -p results; ls results", 1, directory=tmp_path / "moved")
+    assert names == ["table"]

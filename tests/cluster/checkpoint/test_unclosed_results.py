@@ -220,7 +220,10 @@ def test_many_withheld_results_with_one_name_are_written_again(store, run_attemp
 
 
 @ENDINGS
-@pytest.mark.parametrize("step", ["append", "write_second_half", "add_dataset"])
+@pytest.mark.parametrize("step", [
+    "append", "write_second_half", "add_dataset",
+    pytest.param("overwrite_start", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a write at offset 0 counts as a rewrite"))])
 def test_continuation_of_a_result_that_was_never_synced_is_partial(run_attempt, tmp_path, ending,
                                                                    step):
     run_attempt("write_without_sync", ending)
