@@ -9,11 +9,15 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A commit lacks the closed version of a result once a duplicate of its appending descriptor is closed](bugs/checkpoint-appended-result-loses-closed-version.md)
 - [With two stage-outs into one archive directory, a restart can restore a result twice](bugs/checkpoint-command-result-in-shared-archive-is-misplaced.md)
+- [A copy of a project with new mtimes restores removed results](bugs/checkpoint-copy-restores-removed-result.md)
 - [A dead writer's temporary file fails the resumed job](bugs/checkpoint-dead-writers-file-fails-resumed-job.md)
 - [A declared generation is skipped if it is overwritten before its copy, and has no clone](bugs/checkpoint-generation-is-skipped.md)
+- [A header update of a result that was never synced counts as its rewrite](bugs/checkpoint-header-update-counts-as-rewrite.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [A project that moves after an earlier release's attempt resumes without its results](bugs/checkpoint-moved-old-project-loses-results.md)
 - [In a resumed job, `mv` replaces an earlier directory that shares a name with its source](bugs/checkpoint-mv-replaces-similar-directory.md)
 - [On an overloaded NFS client, a first checkpoint was once never committed](bugs/checkpoint-nfs-never-commits.md)
+- [An earlier release's only result with the name of its directory is restored in its place](bugs/checkpoint-old-directory-is-restored-as-file.md)
 - [A program that prunes after its marker needs archive space for three generations](bugs/checkpoint-pruning-needs-three-generations.md)
 - [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
 - [A result that is overwritten just after a declaration is withheld](bugs/checkpoint-result-opened-after-cut-is-withheld.md)
@@ -188,6 +192,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
 - [The job after one that had emptied its checkpoint lacked input with the same names](bugs/checkpoint-finished-job-withholds-new-input.md)
 - [The removal of a flag file was committed without the append before it](bugs/checkpoint-flag-removal-without-append.md)
+- [After a fresh start, a result that a command had published was not restored](bugs/checkpoint-fresh-start-hides-published-result.md)
 - [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
 - [In a full store, a commit replaced the only copy of a restored file](bugs/checkpoint-full-store-loses-restored-file.md)
 - [After 50,000 directories, the unlink of an intermediate skips a generation](bugs/checkpoint-full-table-skips-generation.md)
@@ -251,6 +256,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A marker is committed without the open part of a paused node](bugs/checkpoint-paused-writer-part-is-left-out.md)
 - [After a termination signal, a resumed job succeeds without a closed result that was open again](bugs/checkpoint-preemption-hides-withheld-result.md)
 - [The previous commit takes the space that results need](bugs/checkpoint-previous-commit-displaces-results.md)
+- [A published and removed single-file stage-out was restored](bugs/checkpoint-published-single-file-returns.md)
 - [A read-only result directory made every restart and recovery fail](bugs/checkpoint-read-only-directory-blocks-restart.md)
 - [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
 - [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
