@@ -31,6 +31,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Before Linux 6.6, a shared mapping that the preload library cannot serve gives `ENODEV`](bugs/client-bypassed-mmap-gives-enodev.md)
 - [Under the preload library, a FIFO in the store sends no `SIGIO`](bugs/client-fifo-sends-no-sigio.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
+- [A killed preloaded mapper goes unnoticed if its pages were written back and its node has another writer](bugs/client-killed-mapper-beside-writer-is-missed.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
 - [Up to 256 MiB of lent pages count as each large reader's memory](bugs/client-lent-pages-count-as-worker-memory.md)
@@ -69,10 +70,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a third node rejoins a full store, new writes can exceed what two nodes hold](bugs/core-rejoin-admits-unprotectable-data.md)
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
+- [After one of three domains has died silently, the loss of either other one stops the store](bugs/core-second-domain-loss-stops-store.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
 - [A call that needs the dirty pages of a node with a very slow link waits up to 15 s](bugs/core-slow-link-blocks-recalls.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
-- [Three of 100,000 simulator seeds fail](bugs/core-three-simulator-seeds-fail.md)
 - [`O_TRUNC` of a huge file gives `EIO` in a loaded store](bugs/core-truncate-visits-every-shard.md)
 - [Stalls and errors that were seen once](bugs/core-untraced-stalls.md)
 
@@ -524,6 +525,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The last node read zeros when its returning peer completed a truncate](bugs/core-survivor-reads-zeros-after-truncate.md)
 - [A read that ends on a sole survivor returns zeros for data that was truncated meanwhile](bugs/core-survivor-reads-zeros-of-truncated-file.md)
 - [A sole survivor showed changes that were later reverted](bugs/core-survivor-shows-uncommitted-changes.md)
+- [Three of 100,000 simulator seeds failed](bugs/core-three-simulator-seeds-fail.md)
 - [A rename that had given `EIO` could take effect later, and replace a newer file](bugs/core-timed-out-rename-replaces-later-file.md)
 - [The data of a node with a larger disk could not be re-protected](bugs/core-unequal-nodes-not-reprotected.md)
 - [The pause of an unrelated node stalled reads of a closed file for 8 s](bugs/core-unrelated-pause-stalls-read.md)

@@ -88,3 +88,18 @@ def test_closed_files_of_a_silent_node_return_their_space(start_store):
         for name in names:
             (store.mounts[0] / name).unlink()
         wait_until(has_free_space, 5)
+
+
+@expect_failure("a silent domain keeps a vote, so no other domain has a majority")
+def test_store_survives_a_second_domain_loss_after_a_silent_one(start_store):
+    with require_success():
+        store = start_store(9, "--memory", "128M", "--failure-domain", "ranks:3")
+        pids = [node["pid"] for node in store.get_status()["nodes"]]
+    with contextlib.ExitStack() as pauses:
+        with require_success():
+            for pid in pids[6:]:
+                pauses.enter_context(pause_process(pid))
+            store.wait_until_protected(6)
+            epoch = store.get_status()["epoch"]
+        signal_processes(pids[3:6], signal.SIGKILL)
+        wait_until(lambda: store.get_status()["epoch"] > epoch, 6)
