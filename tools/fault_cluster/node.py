@@ -37,9 +37,11 @@ class Node:
     def start_supervisor(self) -> None:
         self._start_count += 1
         self._supervisor_log_path = self._directory / f"supervisor-{self._start_count}.log"
+        # Linux divides the processors among sessions (`sched_autogroup_enabled`). In the caller's
+        # session, all daemons together would get the share of one application.
         with open(self._supervisor_log_path, "wb") as log:
             self.supervisor = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log,
-                                               stderr=log)
+                                               stderr=log, start_new_session=True)
 
     def read_logs(self) -> str:
         return "".join(f"== {path}\n{path.read_text(errors='replace')}"
