@@ -890,6 +890,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Tests
 
+- [The daemons of all fault tests shared one application's processor time](bugs/tests-fault-daemons-share-one-session.md)
 - [Concurrent cluster tests fill the disk](bugs/tests-fill-the-disk.md)
 - [Tests that fork fail on one worker of a run, now and then](bugs/tests-forked-children-exit-with-1.md)
 - [A test's guest hangs at boot, now and then](bugs/tests-guest-hangs-at-boot.md)
@@ -938,6 +939,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Comparing copies during a migration](copy-snapshots.md)
 - [What the bug fixes since 505736a cost](cost-of-bug-fixes.md)
 - [What the fixes of wrong answers cost](cost-of-correctness.md)
+- [What the fixes of losses and evictions cost the applications](cost-of-the-fixes.md)
 - [What the checkpoint contract, the mount's fixes and failure domains cost the main job](cost-of-true-instants-and-sync-rounds.md)
 - [The slowdown of creates since cd7a033](create-rate.md)
 - [One checkpoint for 16,384 processes](create-storm.md)
