@@ -171,3 +171,15 @@ for one machine, which one of the stores had evicted for 71 s. The coordinator t
 of 15 s, so question 2 is answered only for the evictions. No call of the store had failed until then.
 
 Runs A and C led to [the present rules for suspects](slow-nodes.md), which have not yet run on separate machines.
+
+## Bringing the job towards its limit
+
+Questions, written before the machines were started:
+
+1. Where does the time go at `cd47aa63`, with unlimited links and with 300 Mbit/s? Do the new rules for suspects keep
+   healthy nodes in the store? Hot files, the tail and a single coordinator only show at full size, so this needs 256 machines.
+2. What does each change gain between machines, with a real round trip? This machine's kernel cannot delay packets. 32
+   machines answer that.
+3. After the changes: the same table on 256 machines, also with one destroyed at the peak.
+
+The tables are in [where-the-time-goes.md](where-the-time-goes.md).

@@ -53,7 +53,7 @@ class PhaseRunner {
   Result<RunReport> run_workload(const Workload& workload) {
     report_ = {workload.description, ranks_.get_rank_count(), ranks_.get_node_count()};
     for (const Phase& phase : workload.phases) {
-      if (const Status status = run_phase(phase.name); !status) {
+      if (const Status status = run_phase(phase); !status) {
         return make_error(status.get_code(), "phase {}: {}", phase.name,
                           status.get_error().to_string());
       }
@@ -68,14 +68,18 @@ class PhaseRunner {
     ConnectionId executor = 0;
   };
 
-  Status run_phase(const std::string& name) {
+  Status run_phase(const Phase& phase) {
     const uint64_t phase_index = report_.phases.size();
-    report_.phases.push_back({name});
+    report_.phases.push_back({.name = phase.name,
+                              .start_time = std::chrono::system_clock::now(),
+                              .node_times = std::vector<Duration>(ranks_.get_node_count())});
     phase_start_time_ = Clock::now();
     for (uint64_t index = 0; index < ranks_.get_rank_count(); ++index) {
+      const Rank rank = ranks_.get_rank(index);
+      if (phase.get_step_count(rank) == 0) continue;
       send_assignment({.phase_index = phase_index,
-                       .rank = ranks_.get_rank(index),
-                       .reports_midpoint = index == 0 && name == options_.midpoint_phase});
+                       .rank = rank,
+                       .reports_midpoint = index == 0 && phase.name == options_.midpoint_phase});
     }
     while (!pending_.empty()) {
       const auto event = server_.wait_for_event(phase_start_time_ + options_.phase_timeout);
@@ -116,6 +120,7 @@ class PhaseRunner {
     const auto entry = pending_.extract(completion.rank_index);
     if (!entry) return make_error(EPROTO, "rank {} completed twice", completion.rank_index);
     report_.phases.back().statistics.merge(completion.statistics);
+    report_.phases.back().node_times[node_index] = Clock::now() - phase_start_time_;
     if (completion.error.empty()) {
       if (entry.mapped().assignment.retry_step_limit == 0) {
         report_.phases.back().survivor_time = Clock::now() - phase_start_time_;

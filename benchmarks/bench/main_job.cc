@@ -43,6 +43,14 @@ Phase make_projection_phase(const Dataset& dataset) {
           run_step};
 }
 
+/// Measures what the coordinator's messages cost in each phase in which all ranks have work.
+Phase make_barrier_phase() {
+  return {"barrier", [](const Rank&) { return 1; },
+          [](const StepContext& context, uint64_t) {
+            return context.statistics.measure_operation(0, [] { return Status(); });
+          }};
+}
+
 std::vector<Phase> make_worker_phases(const MainJobOptions& options) {
   const Dataset& dataset = options.dataset;
   const FileSet intermediates = distribute_files(
@@ -53,6 +61,7 @@ std::vector<Phase> make_worker_phases(const MainJobOptions& options) {
   const RecordLayout shared_checkpoint = make_shared_layout(
       shared_path, divide_rounding_up(options.checkpoint_size, kSharedRecordSize), dataset.seed);
   return {
+      make_barrier_phase(),
       make_mkdir_phase("mkdir", {kIntermediateDirectory, kCheckpointDirectory, kResultDirectory}),
       make_projection_phase(dataset),
       make_slab_phase("read-slabs", options.slab_read_count, dataset.projection_count,

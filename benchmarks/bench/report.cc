@@ -1,5 +1,7 @@
 #include "bench/report.h"
 
+#include <algorithm>
+
 #include <nlohmann/json.hpp>
 
 namespace mayfly::bench {
@@ -60,7 +62,11 @@ std::string format_json(const RunReport& report) {
                          {"cause", loss->cause}};
   }
   for (const PhaseReport& phase : report.phases) {
+    std::vector<double> node_seconds;
+    std::ranges::transform(phase.node_times, std::back_inserter(node_seconds), to_seconds);
     json["phases"].push_back({{"name", phase.name},
+                              {"start_time", to_seconds(phase.start_time.time_since_epoch())},
+                              {"node_seconds", node_seconds},
                               {"seconds", to_seconds(phase.wall_time)},
                               {"survivor_seconds", to_seconds(phase.survivor_time)},
                               {"operations", phase.statistics.operation_count},

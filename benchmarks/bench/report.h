@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,6 +17,8 @@ struct PhaseReport {
   Duration wall_time{};  ///< From the first assignment to the slowest rank's completion.
   Statistics statistics;
   Duration survivor_time{};  ///< As `wall_time`, without the ranks that repeated work.
+  std::chrono::system_clock::time_point start_time;
+  std::vector<Duration> node_times;  ///< As `wall_time`, by node index. Zero without work.
 };
 
 struct NodeLoss {

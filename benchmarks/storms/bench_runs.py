@@ -9,18 +9,20 @@ from contextlib import contextmanager
 from tools.fault_cluster.cluster import BUILD_DIRECTORY, EXECUTABLE
 
 from .hosts import BENCH_PORT_OFFSET, Hosts
+from .phase_profile import Phase
 from .report import report_measurement
 from .store import Store
 
 REPORTED_KEYS = ("seconds", "survivor_seconds", "operations_per_second", "mib_per_second",
-                 "p99_us", "max_us")
+                 "bytes", "p50_us", "p99_us", "max_us")
 
 
 def run_bench(hosts: Hosts, arguments: Sequence[str], uses_preload: bool,
-              peer_timeout: str = "2m") -> list[int]:
+              peer_timeout: str = "2m", phases: list[Phase] | None = None) -> list[int]:
     """Collective. Reports each phase. mayfly-bench fails on any error or wrong byte.
 
-    Returns the indexes of the lost nodes on host 0, and otherwise an empty list.
+    Returns the indexes of the lost nodes on host 0, and otherwise an empty list. Host 0 appends to
+    `phases`.
     """
     command = [*([EXECUTABLE, "exec", "--"] if uses_preload else []),
                str(BUILD_DIRECTORY / "bin/mayfly-bench"), *arguments, "--json",
@@ -36,6 +38,9 @@ def run_bench(hosts: Hosts, arguments: Sequence[str], uses_preload: bool,
     report = json.loads(output)
     for phase in report["phases"]:
         report_measurement(hosts, phase["name"], **{key: phase[key] for key in REPORTED_KEYS})
+        if phases is not None:
+            phases.append(Phase(phase["name"], phase["start_time"], phase["seconds"],
+                                phase["node_seconds"]))
     return list(report["lost_nodes"])
 
 

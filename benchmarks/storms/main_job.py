@@ -12,7 +12,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .bench_runs import get_worker_arguments, report_request_balance, run_bench
+from .host_sampler import sample_host
 from .hosts import ARCHIVE_PORT_OFFSET, Hosts
+from .phase_profile import Phase, report_profiles
 from .report import report_measurement
 from .store import Store, StoreOptions, StormFailure, check_eviction_count, start_store
 
@@ -49,30 +51,35 @@ def open_archive(hosts: Hosts, store_options: StoreOptions) -> Iterator[Path]:
                                       rendezvous_port_offset=ARCHIVE_PORT_OFFSET)
         with start_store(hosts, options) as archive:
             yield path
+            report_measurement(hosts, "archive", evictions=archive.get_eviction_count())
             archive.tear_down()
 
 
-def run_staging_command(store: Store, name: str, source: str, destination: str) -> None:
-    """Collective."""
+def run_staging_command(store: Store, name: str, source: str, destination: str,
+                        phases: list[Phase]) -> None:
+    """Collective. Appends to `phases`."""
     with report_request_balance(store, name):
-        start_time = time.monotonic()
+        start_time = time.time()
         if store.hosts.index == 0:
             store.run_command(name, source, destination)
-        report_measurement(store.hosts, name, seconds=time.monotonic() - start_time)
+        phases.append(Phase(name, start_time, time.time() - start_time))
+        report_measurement(store.hosts, name, seconds=phases[-1].seconds)
 
 
-def run_workers(store: Store, dataset: list[str], options: MainJobOptions) -> None:
-    """Collective. Afterwards the run continues without the hosts of lost nodes."""
+def run_workers(store: Store, dataset: list[str], options: MainJobOptions,
+                phases: list[Phase]) -> None:
+    """Collective. Appends to `phases`. Afterwards the run continues without the hosts of lost nodes."""
     arguments = ["run", *get_worker_arguments(store, options.processes_per_node), *dataset,
                  f"--slab-reads={options.slab_read_count}",
                  f"--checkpoint-size={options.checkpoint_size}"]
     if not options.fault_command:
-        run_bench(store.hosts, arguments, options.uses_preload)
+        run_bench(store.hosts, arguments, options.uses_preload, phases=phases)
         return
     arguments += [f"--tolerate-node-loss={options.lost_node_count}",
                   "--midpoint-phase=write-intermediates",
                   f"--midpoint-command={options.fault_command}"]
-    lost_indexes = run_bench(store.hosts, arguments, options.uses_preload, FAULT_PEER_TIMEOUT)
+    lost_indexes = run_bench(store.hosts, arguments, options.uses_preload, FAULT_PEER_TIMEOUT,
+                             phases)
     if store.hosts.index == 0 and len(lost_indexes) != options.lost_node_count:
         raise StormFailure(f"the workers lost hosts {lost_indexes}, "
                            f"expected {options.lost_node_count} hosts")
@@ -88,10 +95,13 @@ def run_main_job(hosts: Hosts, store_options: StoreOptions, options: MainJobOpti
         with start_store(hosts, store_options) as store:
             report_measurement(hosts, "bring-up", nodes=store.node_count,
                                ready_seconds=store.ready_seconds)
-            run_staging_command(store, "stage-in", f"{archive}/raw", "/raw")
-            with report_request_balance(store, "workers"):
-                run_workers(store, dataset, options)
-            run_staging_command(store, "stage-out", "/results", f"{archive}/results")
+            phases: list[Phase] = []
+            with sample_host(hosts.local_address) as samples:
+                run_staging_command(store, "stage-in", f"{archive}/raw", "/raw", phases)
+                with report_request_balance(store, "workers"):
+                    run_workers(store, dataset, options, phases)
+                run_staging_command(store, "stage-out", "/results", f"{archive}/results", phases)
+            report_profiles(hosts, phases, samples)
             eviction_count = store.get_eviction_count()
             report_measurement(hosts, "teardown", seconds=store.tear_down())
         run_bench(hosts, ["check", str(archive), *archive_arguments], uses_preload=False)

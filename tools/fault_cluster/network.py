@@ -99,6 +99,13 @@ class Network:
         yield
         self.namespaces[rank].run_script(["tc", "-batch", "-"], [f"qdisc delete {queue}"])
 
+    def limit_link(self, rank: int, megabits_per_second: int) -> None:
+        """Limits both directions, each with a queue of 40 ms and tail drop."""
+        queue = f"root tbf rate {megabits_per_second}mbit burst 128kb latency 40ms"
+        for namespace, device in [(self.namespaces[rank], INTERFACE),
+                                  (self._bridge_namespace, f"port{rank}")]:
+            namespace.run_script(["tc", "-batch", "-"], [f"qdisc replace dev {device} {queue}"])
+
     def _add_drop_rule(self, rank: int, condition: str) -> None:
         self._change_filter(rank, [
             "add table ip faults",

@@ -72,7 +72,9 @@ class CoordinatorTest : public testing::Test {
     return report ? "" : report.get_error().message;
   }
 
-  const Workload workload = {.description = "test", .phases = {{"first"}, {"second"}}};
+  static uint64_t get_step_count(const Rank&) { return 1; }
+  const Workload workload = {.description = "test",
+                             .phases = {{"first", get_step_count}, {"second", get_step_count}}};
   const Completion mount_failure = {.error = "dead", .failed_step = 5, .is_mount_failure = true};
   CoordinatorOptions options = {
       .group_count = kNodeCount, .local_process_count = kRanksPerNode, .max_lost_node_count = 1};

@@ -1,0 +1,1 @@
+# Where the main job's time goes
