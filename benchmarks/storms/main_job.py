@@ -68,7 +68,7 @@ def run_staging_command(store: Store, name: str, source: str, destination: str,
 
 def run_workers(store: Store, dataset: list[str], options: MainJobOptions,
                 phases: list[Phase]) -> None:
-    """Collective. Appends to `phases`. Afterwards the run continues without the hosts of lost nodes."""
+    """Collective. Appends to `phases`. The run then continues without the hosts of lost nodes."""
     arguments = ["run", *get_worker_arguments(store, options.processes_per_node), *dataset,
                  f"--slab-reads={options.slab_read_count}",
                  f"--checkpoint-size={options.checkpoint_size}"]

@@ -62,7 +62,8 @@ def report_profile(hosts: Hosts, phase: Phase, samples: Samples) -> None:
                          "sent": whole["sent"] / MIB, "retransmits": whole["retransmits"]})
     if hosts.index != 0:
         return
-    last_rows = sorted(zip(finish_seconds, rows), key=lambda pair: -pair[0])[:LAST_HOST_COUNT]
+    order = sorted(range(len(rows)), key=finish_seconds.__getitem__, reverse=True)
+    last_rows = [rows[index] for index in order[:LAST_HOST_COUNT]]
     report_measurement(
         hosts, f"profile-{phase.name}", half_seconds=get_quantile(finish_seconds, 0.5),
         most_seconds=most_seconds, seconds=phase.seconds,
@@ -71,8 +72,8 @@ def report_profile(hosts: Hosts, phase: Phase, samples: Samples) -> None:
         mean_sent_mib=statistics.fmean(row["sent"] for row in rows),
         max_sent_mib=max(row["sent"] for row in rows),
         mean_retransmits=statistics.fmean(row["retransmits"] for row in rows),
-        last_hosts=[row["index"] for _, row in last_rows],
-        last_hosts_stolen=statistics.median(row["stolen"] for _, row in last_rows))
+        last_hosts=[row["index"] for row in last_rows],
+        last_hosts_stolen=statistics.median(row["stolen"] for row in last_rows))
 
 
 def report_profiles(hosts: Hosts, phases: Sequence[Phase], samples: Samples) -> None:

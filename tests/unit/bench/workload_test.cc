@@ -104,7 +104,7 @@ TEST_F(WorkloadTest, MissingFileFailsRemovalOutsideARetry) {
 
 TEST_F(WorkloadTest, RefusesTheOutputOfAnEarlierRun) {
   fs::create_directory(root / kResultDirectory);
-  EXPECT_THAT(run_phase(make_main_job_workload(options).phases[1], root).error,
+  EXPECT_THAT(run_phase(find_phase(make_main_job_workload(options), "mkdir"), root).error,
               HasSubstr("File exists"));
 }
 
