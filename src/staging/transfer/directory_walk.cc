@@ -7,6 +7,7 @@
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/control_links.h"
 #include "staging/precopy/evicted_precopies.h"
+#include "staging/transfer/record_buffer.h"
 
 namespace mayfly::staging {
 namespace {
@@ -47,10 +48,19 @@ class DirectoryWalk {
         mode_(attempt.get_job().mode),
         directory_(copier.create_directory_copier(work)),
         destination_status_(work.destination_status),
+        records_(context.publisher, attempt),
         batches_(context.environment.executor),
         subdirectories_(context.environment.executor) {}
 
   Task<Result<Totals>> run_walk() {
+    Result<Totals> totals = co_await copy_directory();
+    co_await records_.flush_records();
+    CO_RETURN_IF_ERROR(attempt_.check_active());
+    co_return totals;
+  }
+
+ private:
+  Task<Result<Totals>> copy_directory() {
     const Status listing_status = co_await distribute_entries();
     // The members of both groups fail only by cancellation, which `confirm_lease` reports.
     std::ignore = co_await batches_.join();
@@ -78,7 +88,6 @@ class DirectoryWalk {
     co_return totals_;
   }
 
- private:
   bool has_report() const { return attempt_.get_job().has_report(); }
 
   /// COMMAND may not have created a directory yet, or may have just removed it.
@@ -263,21 +272,17 @@ class DirectoryWalk {
   }
 
   Task<Status> publish_records(std::vector<FileRecord> records) {
-    std::vector<ReportEvent> events;
+    totals_.found_file_count -= std::erase_if(
+        records, [](const FileRecord& record) { return record.method == CopyMethod::kCarried; });
     for (FileRecord& record : records) {
-      if (record.method == CopyMethod::kCarried) {
-        --totals_.found_file_count;
-        continue;
-      }
       totals_.add_record(record, attempt_.get_job());
       has_other_failure_ |= record.error && !record.lacks_space;
       if (record.type == EntryType::kDirectory) {
         record.filter_digest = attempt_.get_job().transfer.filter.compute_digest();
       }
-      events.emplace_back(std::move(record));
     }
     if (!has_report()) co_return {};
-    co_return co_await context_.publisher.publish_events(attempt_, std::move(events));
+    co_return co_await records_.add_records(std::move(records));
   }
 
   // Each directory may have one subdirectory in progress whatever the node's count is, because the
@@ -339,6 +344,7 @@ class DirectoryWalk {
   PendingBatches pending_batches_;
   std::map<NodeId, PendingBatches::iterator> open_batches_;
   size_t pending_file_count_ = 0;
+  RecordBuffer records_;
   TaskGroup batches_;
   TaskGroup subdirectories_;
   size_t subdirectory_count_ = 0;

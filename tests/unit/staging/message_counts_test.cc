@@ -120,6 +120,21 @@ TEST(MessageCountTest, StageOutSendsFullBatches) {
   EXPECT_LT(counter.get_request_count<staging::RunWork>(), kCountedFileCount / 20);
 }
 
+TEST(MessageCountTest, BatchesOfADirectoryShareCallsToTheCoordinator) {
+  StagingCluster cluster(kCountedNodeCount, 1, {}, /*shards_per_node=*/64);
+  constexpr size_t kDirectoryCount = 8;
+  EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), "/data")));
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    const std::string directory = fmt::format("/data/{}", index);
+    EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), directory)));
+    write_on_all_nodes(cluster, overwrite_store_file, directory, "1", kCountedNodeCount);
+  }
+  MessageCounter counter(cluster);
+  EXPECT_TRUE(check_success(cluster.stage_out()));
+  EXPECT_TRUE(cluster.compare_report(cluster.read_store()));
+  EXPECT_LE(counter.get_request_count<staging::PublishEvents>(), 3 * kDirectoryCount);
+}
+
 TEST(MessageCountTest, StageOutOfALargeDirectoryBeginsOnAllNodes) {
   constexpr size_t kFileCount = size_t{150} * kCountedNodeCount;
   StagingCluster cluster(kCountedNodeCount, 1, {}, /*shards_per_node=*/64);

@@ -85,6 +85,14 @@ TEST(StagingRuleTest, SuccessorUnlinksTemporaryFileOfNodePausedBeforeRename) {
   });
 }
 
+TEST(StagingRuleTest, DirectoryEndsOnlyAfterItsRecordsArePublished) {
+  expect_rule_is_needed("staging_drops_buffered_records", [] {
+    StagingCluster cluster;
+    EXPECT_TRUE(cluster.stage_in());
+    return cluster.compare_report(cluster.get_input());
+  });
+}
+
 TEST(StagingRuleTest, DelayedRequestStartsNothing) {
   expect_rule_is_needed("staging_ignores_claim", [] {
     StagingCluster cluster;
