@@ -389,6 +389,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After an eviction, `pread` returned bytes that the same process had overwritten](bugs/client-mirror-hides-own-writes.md)
 - [`mmap` gave `ENFILE` while another thread forked](bugs/client-mmap-fails-beside-move.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
+- [Changes of unrelated mounts sent a cached path to the kernel](bugs/client-mount-changes-end-fast-path.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
 - [Without a lease, each move off the read mount waited for two timeouts](bugs/client-moves-multiply-io-timeout.md)
 - [A preloaded create hung after a change of the mount table](bugs/client-nested-scope-deadlocks.md)

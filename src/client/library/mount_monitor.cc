@@ -21,11 +21,12 @@ constexpr int kMaxReadAttempts = 8;
 /// Polls the kernel's mount table, which reports each change once to each open file.
 class MountMonitor {
  public:
-  /// Returns nothing if the state is unknown.
-  std::optional<MountUsage> get_usage(const MountEntry& mount) {
+  /// Returns nothing if the state is unknown. `has_cursor` says that a read of the table shows each
+  /// mount that exists throughout it. Otherwise a concurrent change can make it skip other lines.
+  std::optional<MountUsage> get_usage(const MountEntry& mount, bool has_cursor) {
     for (int attempt = 0; attempt < kMaxEntryAttempts; ++attempt) {
       if (is_busy_ || is_busy_.exchange(true)) continue;
-      const std::optional<MountUsage> usage = update_usage(mount);
+      const std::optional<MountUsage> usage = update_usage(mount, has_cursor);
       is_busy_.store(false, std::memory_order_release);
       return usage;
     }
@@ -33,7 +34,7 @@ class MountMonitor {
   }
 
  private:
-  std::optional<MountUsage> update_usage(const MountEntry& mount) {
+  std::optional<MountUsage> update_usage(const MountEntry& mount, bool has_cursor) {
     if (has_changed()) usage_count_ = 0;
     for (const auto& [device, usage] : std::span(usages_).first(usage_count_)) {
       if (device == mount.device) return usage;
@@ -41,7 +42,8 @@ class MountMonitor {
     if (usage_count_ == usages_.size()) return std::nullopt;
     for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
       const std::optional<MountUsage> usage = read_usage(mount);
-      if (usage && !has_changed()) {  // A change can make the reader skip lines.
+      // A change that is not polled here makes the next call read the table again.
+      if (usage && (has_cursor || !has_changed())) {
         usages_[usage_count_++] = {mount.device, *usage};
         return usage;
       }
@@ -95,7 +97,8 @@ bool is_plain_mount(const MountEntry& mount, const struct statx& start) {
       (has_mount_id ? start.stx_mnt_id != mount.id : !expects_namespace_reports)) {
     return false;
   }
-  const std::optional<MountUsage> usage = monitor.get_usage(mount);
+  // Linux 5.8 has added both the mount id and the table's cursor.
+  const std::optional<MountUsage> usage = monitor.get_usage(mount, /*has_cursor=*/has_mount_id);
   return usage && usage->is_attached && !usage->has_submount && (has_mount_id || !usage->has_alias);
 }
 

@@ -1,5 +1,6 @@
 """A preloaded process resolves paths in the mirror, with the results that the kernel gives."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.client import Client, write_file
-from support.posix import expect_errno
+from support.posix import KERNEL_VERSION, expect_errno
 from support.preload import FAST_PATH_PREFIX, count_sessions, run_without_daemon
 from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
@@ -20,6 +21,7 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount o
 
 CLONE_NEWNS = 0x20000
 CLONE_NEWUSER = 0x10000000
+MNT_DETACH = 2
 PATHS = ["tree", "tree/", "tree/.", "./tree//file", "tree/file/", "tree/file/.", "tree/missing",
          "tree/missing/file", "tree/link", "tree/link/", "tree/dangling", "tree/../tree/file",
          "tree/second_name", "tree/fifo", "linked/file", "linked/", ".", "", "tree/" + "n" * 255,
@@ -181,6 +183,34 @@ def test_later_submount_is_obeyed(live_store, unshares_later):
         assert client.call(find_files, mount) == [True, True]
         client.run_shell('mount -t tmpfs tmpfs "$1"', mount)
         assert client.call(find_files, mount) == [True, False]
+
+
+def change_mounts(directory):
+    while True:
+        call_libc("mount", b"tmpfs", bytes(directory), b"tmpfs", 0, None)
+        call_libc("umount2", bytes(directory), MNT_DETACH)
+
+
+def query_sizes_beside_mount_changes(daemon_pid, mount, directory):
+    for _ in range(200):  # A read of the mount table then outlasts a change.
+        call_libc("mount", b"tmpfs", bytes(directory), b"tmpfs", 0, None)
+    with contextlib.ExitStack() as stack:
+        for index in range(4):
+            (directory / str(index)).mkdir()
+            client = stack.enter_context(Client(directory))
+            client.call(os.getpid)
+            client.start_call(change_mounts, directory / str(index))
+        return run_without_daemon(daemon_pid, lambda: [query_sizes(mount) for _ in range(200)])
+
+
+@needs_root
+@pytest.mark.skipif(KERNEL_VERSION < (5, 8), reason="a change can make a read skip other mounts")
+def test_changes_of_other_mounts_cost_no_request(live_store, tmp_path):
+    mount, directory = live_store.mounts[0], tmp_path / "other"
+    directory.mkdir()
+    with Client(mount, ["unshare", "--mount", *FAST_PATH_PREFIX]) as client:
+        assert client.call(query_sizes_beside_mount_changes, live_store.get_node(0)["pid"], mount,
+                           directory) == 200 * [[4, 4]]
 
 
 @needs_root
