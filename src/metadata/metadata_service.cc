@@ -6,6 +6,7 @@
 #include "metadata/files/chunks.h"
 #include "metadata/files/data_search.h"
 #include "metadata/files/growth.h"
+#include "metadata/files/hot_reads.h"
 #include "metadata/files/inodes.h"
 #include "metadata/files/mount_updates.h"
 #include "metadata/files/users.h"
@@ -59,7 +60,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
       server);
   handle_requests<AddUser, RemoveUser>(server);
   handle_requests<ExtendFile, CheckWriteSpace, AwaitWrites, UpdateMounts>(server);
-  handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
+  handle_requests<WriteData, ReadData, ReadHotData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, RestoreEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures, GetRestoredSource>(server);
   context.endpoint.handle_calls<ListShards>([this, &server](CallContext& call, ListShards listing) {

@@ -1,6 +1,7 @@
 #include "metadata/metadata_shard.h"
 
 #include "base/planted_bug.h"
+#include "metadata/files/relay_table.h"
 
 namespace mayfly {
 namespace {
@@ -29,6 +30,7 @@ MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
       pins_(pins),
       primary_(std::move(primary)),
       holders_(std::make_shared<HolderTable>(context, primary_, holder_total, evictions)),
+      relays_(std::make_shared<RelayTable>()),
       imports_(*this, importer) {}
 
 void MetadataShard::hide_pending_mutations() {

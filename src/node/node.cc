@@ -4,6 +4,7 @@
 #include "fs/api/cluster_file_system.h"
 #include "fs/cache/block_cache.h"
 #include "fs/cache/cache_lending.h"
+#include "fs/cache/relay_reads.h"
 #include "fs/imports/import_control.h"
 #include "fs/prefetch/prefetcher.h"
 #include "metadata/files/damaged_files.h"
@@ -22,6 +23,12 @@ NodeContext make_node_context(PartitionServices services, Store& store,
                               const NodeOptions& options) {
   return {services.executor, services.endpoint, services.membership, store,
           options.layout,    options.budget};
+}
+
+/// Runs on the client partition.
+Task<Result<Credit>> acquire_server_reply_memory(Executor& server, ReplicaSet& replicas,
+                                                 NodeId reader, uint64_t bytes) {
+  co_return co_await run_on(server, [&] { return replicas.acquire_reply_memory(reader, bytes); });
 }
 
 }  // namespace
@@ -43,6 +50,9 @@ struct Node::Components {
   alignas(64) LocalSpace space{client_context.executor, server_context, ledger};
   BlockCache blocks{block_cache_region, client_context.budget.readahead_bytes};
   Client client{client_context, shard_client, cache, blocks, space};
+  RelayReads relay_reads{
+      client, std::bind_front(acquire_server_reply_memory, std::ref(server_context.executor),
+                              std::ref(replicas))};
   Prefetcher prefetcher{client};
   ImportControl import_control{client, metadata.get_importer()};
   std::unique_ptr<FileSystem> file_system = create_cluster_file_system(client, io_timeout);

@@ -4,6 +4,7 @@
 
 #include "base/commit_reserve.h"
 #include "base/planted_bug.h"
+#include "fs/cache/relay_reads.h"
 #include "fs/io/chunk_reads.h"
 
 namespace mayfly {
@@ -138,7 +139,14 @@ Task<> BlockCache::insert_ranges(const Attributes& file, std::span<const Fetched
                                  bool is_retained) {
   if (is_table_suspended_ || ranges.empty()) co_return;
   uint64_t byte_count = 0;
-  for (const FetchedRange& part : ranges) byte_count += part.range.get_length();
+  for (const FetchedRange& part : ranges) {
+    for (uint64_t offset = part.range.begin; offset < part.range.end; offset += kBlockSize) {
+      // A relay has inserted the blocks of a hot file already.
+      if (!table_.contains({file.id, file.version, offset / kBlockSize}))
+        byte_count += std::min(kBlockSize, part.range.end - offset);
+    }
+  }
+  if (byte_count == 0) co_return;
   inserted_block_count_ += divide_rounding_up(byte_count, kBlockSize);
   const uint64_t priority = get_priority(is_retained);
   ++insertion_count_;
@@ -158,19 +166,39 @@ Task<> BlockCache::insert_ranges(const Attributes& file, std::span<const Fetched
   --insertion_count_;
 }
 
+uint64_t BlockCache::copy_table_blocks(FileRange range, uint64_t version, BlockList& blocks) const {
+  uint64_t offset = range.begin;
+  while (offset < range.end) {
+    const auto length =
+        static_cast<uint16_t>(std::min(round_down(offset) + kBlockSize, range.end) - offset);
+    Buffer buffer = Buffer::allocate(length);
+    if (table_.copy_bytes(range.file, version, offset, buffer.get_bytes()) == 0) break;
+    blocks.push_back({.offset = offset, .length = length, .buffer = std::move(buffer)});
+    offset += length;
+  }
+  return offset;
+}
+
+Task<uint64_t> BlockCache::copy_checksummed_blocks(FileRange range, uint64_t version,
+                                                   BlockList& blocks) {
+  const size_t first_index = blocks.size();
+  uint64_t end = 0;
+  co_await RunUnlocked(
+      [&] {
+        end = copy_table_blocks(range, version, blocks);
+        for (Block& block : std::span(blocks).subspan(first_index))
+          block.checksum = compute_crc32c(block.buffer.get_bytes());
+      },
+      range.end - range.begin >= kMinBulkBytes);
+  co_return end;
+}
+
 Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
                                            BlockList& blocks) {
   const std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
   const uint64_t first = begin;
   co_await RunUnlocked([&] {
-    while (begin < end) {
-      const auto length = static_cast<uint16_t>(std::min(reader.round_up(begin + 1), end) - begin);
-      Buffer buffer = Buffer::allocate(length);
-      if (table_.copy_bytes(reader.file.id, reader.file.version, begin, buffer.get_bytes()) == 0)
-        return;
-      blocks.push_back({.offset = begin, .length = length, .buffer = std::move(buffer)});
-      begin += length;
-    }
+    begin = copy_table_blocks({reader.file.id, begin, end}, reader.file.version, blocks);
   });
   if (begin > first) record_block_reads(reader, {first, begin});
   // Small reads put a fetch's last block into the table before they have finished it.
@@ -274,7 +302,11 @@ std::shared_ptr<BlockCache::Fetch> BlockCache::start_fetch(
 
 Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope) {
   FileRef file = client.cache.get_file(fetch->range.file);
-  fetch->blocks = co_await read_chunks(client, *file, fetch->range, file->backup_reads, scope);
+  Task<Result<BlockList>> read =
+      relay_reads_ != nullptr && RelayReads::is_hot(client, *file)
+          ? relay_reads_->read_range(*file, fetch->version, fetch->range, scope)
+          : read_chunks(client, *file, fetch->range, file->backup_reads, scope);
+  fetch->blocks = co_await read;
   const bool is_unchanged =
       is_cacheable(client, *file) && file->inode.attributes.version == fetch->version;
   if (*fetch->blocks && !is_unchanged && !is_bug_planted("trimmed_data_reads_as_hole")) {

@@ -8,6 +8,8 @@
 
 namespace mayfly {
 
+class RelayReads;
+
 /// Reads files that are delegated to this node and have no writer.
 ///
 /// Concurrent reads of a range share one fetch, and sequential reads start fetches ahead. The table
@@ -42,9 +44,16 @@ class BlockCache {
   /// or they are corrupt.
   void insert_first_blocks(const Attributes& file, uint64_t end, const BlockList& contents);
 
-  bool can_prefetch() const {
-    return table_.get_capacity() > 0 && !is_table_suspended_ && readahead_pool_.get_capacity() > 0;
-  }
+  bool has_table() const { return table_.get_capacity() > 0 && !is_table_suspended_; }
+  bool has_block(const BlockKey& key) const { return table_.contains(key); }
+  bool can_prefetch() const { return has_table() && readahead_pool_.get_capacity() > 0; }
+
+  /// Makes `relay_reads` fetch the blocks of hot files.
+  void set_relay_reads(RelayReads& relay_reads) { relay_reads_ = &relay_reads; }
+
+  /// Appends the table's blocks of `range` of `version` for another node, up to the first missing
+  /// one. Returns the offset that it has reached.
+  Task<uint64_t> copy_checksummed_blocks(FileRange range, uint64_t version, BlockList& blocks);
 
   /// Starts to fetch the missing blocks of `ranges` of a cacheable file, as far as there is memory:
   /// into the table, or with `is_streamed` as a readahead. Returns whether it has started a fetch.
@@ -113,6 +122,9 @@ class BlockCache {
   Task<> insert_ranges(const Attributes& file, std::span<const FetchedRange> ranges,
                        bool is_retained);
 
+  /// As `copy_checksummed_blocks`, without checksums. Thread-safe.
+  uint64_t copy_table_blocks(FileRange range, uint64_t version, BlockList& blocks) const;
+
   /// These append the blocks from `begin` on, and return the offset that they have reached.
   Task<uint64_t> read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
                                  BlockList& blocks);
@@ -120,6 +132,7 @@ class BlockCache {
                                          uint64_t readahead, BlockList& blocks);
 
   BlockTable table_;
+  RelayReads* relay_reads_ = nullptr;
   bool is_table_suspended_ = false;
   size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.
   uint64_t inserted_block_count_ = 0;

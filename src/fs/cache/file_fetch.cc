@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "fs/cache/block_cache.h"
+#include "fs/cache/relay_reads.h"
 #include "fs/io/chunk_reads.h"
 #include "fs/namespace/names.h"
 
@@ -67,7 +68,8 @@ Task<Status> fetch_ranges(Client& client, FetchedFile& fetched, std::span<const 
   for (size_t index = 0; index < ranges.size(); ++index) {
     const ByteRange range{ranges[index].begin,
                           std::min(ranges[index].end, fetched.attributes.size)};
-    if (range.begin >= range.end) continue;
+    if (range.begin >= range.end || (!received[index] && RelayReads::is_hot(client, file)))
+      continue;
     FetchedRange& part = fetched.ranges.emplace_back(range);
     if (received[index]) {
       part.blocks = *std::move(received[index]);

@@ -21,7 +21,8 @@ struct FetchedFile {
   FileRef file;
   Attributes attributes;
   /// The non-empty parts of the item's ranges within the size, with the data of
-  /// `attributes.version`. There are none unless the file was `BlockCache::is_cacheable`.
+  /// `attributes.version`. There are none unless the file was `BlockCache::is_cacheable`. Of a
+  /// hot file there are only those that the lookup has brought: `BlockCache` fetches the others.
   std::vector<FetchedRange> ranges;
 };
 

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "metadata/files/inodes.h"
+#include "metadata/files/relay_table.h"
 #include "metadata/writers/writer_syncs.h"
 #include "metadata/writers/writers.h"
 #include "replication/recovery/read_repair.h"
@@ -198,9 +199,11 @@ std::optional<BlockList> accept_compact_blocks(Result<BlockList> blocks, FileRan
 }
 
 Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperation operation,
-                                                                const InodeState& inode,
+                                                                const InodeGrant& grant,
                                                                 std::span<const ByteRange> ranges) {
   MetadataShard& shard = operation.shard;
+  const InodeState& inode = grant.state;
+  const bool is_hot = grant.backup_reads && grant.backup_reads->is_hot;
   const Attributes& file = inode.attributes;
   std::vector<std::optional<BlockList>> contents;
   if (!has_settled_data(file) || operation.attempt.is_read_only()) co_return contents;
@@ -215,6 +218,7 @@ Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperatio
   for (size_t index = 0; index < ranges.size(); ++index) {
     const FileRange range = clip_range(ranges[index]);
     if (range.begin == range.end || !is_range_resident(shard, inode, range)) continue;
+    if (is_hot && !shard.get_relays().admit_direct_read(range, file.version)) continue;
     contents[index] = accept_compact_blocks(co_await shard.get_store().read_blocks(range), range,
                                             LookUp::kMaxRangeCount);
   }

@@ -28,7 +28,7 @@ std::optional<BlockList> accept_compact_blocks(Result<BlockList> blocks, FileRan
 /// Returns the data of those of `ranges` that are in this shard's RAM, up to the size. It returns
 /// none for a file with a writer, or if the reply's memory is not available at once.
 Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperation operation,
-                                                                const InodeState& inode,
+                                                                const InodeGrant& grant,
                                                                 std::span<const ByteRange> ranges);
 
 /// Makes `mutation` erase its shard's data of `file` from `offset` on.

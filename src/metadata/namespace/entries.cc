@@ -20,7 +20,7 @@ Task<Result<EntryGrant>> grant_entry(MetadataOperation operation, const Entry& e
     CO_ASSIGN_OR_RETURN(const InodeGrant inode,
                         co_await grant_inode(operation, grant.file, request.requests_reader_grant));
     if (!request.ranges.empty())
-      grant.contents = co_await read_settled_ranges(operation, inode.state, request.ranges);
+      grant.contents = co_await read_settled_ranges(operation, inode, request.ranges);
     grant.inode = inode;
   }
   grant.is_delegated = !operation.attempt.is_read_only() &&

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fs/api/client.h"
+#include "metadata/protocol/relay_messages.h"
+
+namespace mayfly {
+
+/// Makes the readers of a hot file supply each other. The primary of each chunk names an earlier
+/// reader of the same blocks, the **relay**, which sends them from its block cache, or as soon as
+/// its own fetch has ended.
+///
+/// A relay sends only what it has read under a delegation of the requested version. Those bytes are
+/// immutable (see `BlockKey`), so it needs no lease and no recall. If it fails, refuses or is late,
+/// the reader uses another source, and finally the shard's copies.
+class RelayReads {
+ public:
+  /// Waits for the memory of a reply with the given length to the given node.
+  using AcquireReplyMemory = std::function<Task<Result<Credit>>(NodeId, uint64_t)>;
+
+  /// Serves `ReadRelayedData`, and registers itself with the block cache of `client`.
+  RelayReads(Client& client, AcquireReplyMemory acquire_reply_memory);
+
+  static bool is_hot(const Client& client, const FileState& file);
+
+  /// As `read_chunks`, for whole blocks of `version` of a hot file. Fails with kConflict if the
+  /// file changes meanwhile.
+  Task<Result<BlockList>> read_range(const FileState& file, uint64_t version, FileRange range,
+                                     RequestScope scope);
+
+ private:
+  /// This node's fetch of a range within one region and chunk, until the table has its blocks.
+  struct Transfer {
+    FileRange range;
+    uint64_t version = 0;
+    uint64_t sequence = 0;  ///< See `RelayPlan`. It is 0 while the fetch waits for no relay.
+    std::optional<Result<BlockList>> blocks;
+    Condition changed;
+  };
+
+  using RegionKey = std::tuple<FileId, uint64_t, uint64_t>;  ///< With the version and the index.
+
+  static RegionKey make_region_key(FileRange range, uint64_t version) {
+    return {range.file, version, range.begin / kRelayRegionSize};
+  }
+
+  Task<Status> read_piece(const FileState& file, uint64_t version, ChunkPiece piece,
+                          RequestScope scope, BlockList& blocks);
+  Task<ReadHotData::Reply> request_plan(ShardId shard, const Transfer& transfer,
+                                        RequestScope scope);
+  Task<Status> read_source(const FileState& file, const Transfer& transfer,
+                           const RelaySource& source, RequestScope scope, BlockList& blocks);
+  Task<Result<BlockList>> read_relay(NodeId relay, ReadRelayedData request, RequestScope scope);
+
+  Task<Result<BlockList>> serve_read(CallContext& call, ReadRelayedData request);
+  Task<Status> wait_for_blocks(const ReadRelayedData& request);
+  /// Returns a transfer with the block at `offset` that has succeeded, or else one for which
+  /// `request` may wait, or else null.
+  std::shared_ptr<Transfer> find_transfer(const ReadRelayedData& request, uint64_t offset) const;
+
+  uint8_t get_max_child_count() const;
+  void add_send_allowance(int64_t byte_count);
+  Duration get_call_timeout() const;
+  bool is_responsive(NodeId node) const;
+  void record_call(NodeId node, TimePoint start_time, bool is_answered);
+
+  Client& client_;
+  const AcquireReplyMemory acquire_reply_memory_;
+  absl::btree_multimap<RegionKey, std::shared_ptr<Transfer>> transfers_;
+  /// Grows with the shared bytes that this node receives, and falls with those that it relays.
+  int64_t send_allowance_bytes_ = 0;
+  Duration peak_latency_{};  ///< A decaying maximum over the recent calls.
+  absl::btree_map<NodeId, TimePoint> unresponsive_until_;
+};
+
+}  // namespace mayfly

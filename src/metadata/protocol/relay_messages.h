@@ -1,0 +1,70 @@
+#pragma once
+
+// The messages by which the readers of a hot file supply each other.
+
+#include "metadata/protocol/messages.h"
+
+namespace mayfly {
+
+/// The aligned part of a file whose readers a primary records together.
+inline constexpr uint64_t kRelayRegionSize = 64 * kBlockSize;
+
+/// Returns whether `range` is not empty, begins at a block and lies within one region.
+inline bool is_relay_range(FileRange range) {
+  return range.begin < range.end && range.end <= kMaxFileSize && range.begin % kBlockSize == 0 &&
+         range.begin / kRelayRegionSize == (range.end - 1) / kRelayRegionSize;
+}
+
+struct RelaySource {
+  ByteRange range;
+  std::vector<NodeId> relays;  ///< To be tried in this order, before the shard's copies.
+};
+
+struct RelayPlan {
+  std::vector<RelaySource> sources;  ///< Consecutive parts of the requested range.
+  /// Is higher than that of each earlier request for these blocks, within a primary's term.
+  uint64_t sequence = 0;
+  bool is_relay = false;  ///< Later readers may be sent to this one, which should cache the range.
+
+  bool has_relays() const {
+    return std::ranges::any_of(sources,
+                               [](const RelaySource& source) { return !source.relays.empty(); });
+  }
+};
+
+/// Asks the primary of a chunk where to read `range`, which is part of `version` of a hot file.
+struct ReadHotData {
+  MAYFLY_SHARD_REQUEST("metadata.read_hot_data", kData, kReadData);
+  struct Reply {
+    RelayPlan plan;
+    std::optional<BlockList> blocks;  ///< As of `ReadData`, if a small range has no relay.
+  };
+
+  FileRange range;
+  uint64_t version = 0;
+  uint8_t max_child_count = 0;  ///< To how many later readers the sender will send each block.
+
+  bool is_valid() const { return is_relay_range(range) && max_child_count <= 2; }
+  /// For a large range the sender chooses between the shard's copies.
+  uint64_t count_data_bytes() const {
+    return range.end - range.begin < kMinBulkBytes ? range.end - range.begin : 0;
+  }
+};
+
+/// Asks an earlier reader for `range` of `version`. Fails with EAGAIN while that node is still
+/// fetching it. Any other error means that the sender must use another source.
+struct ReadRelayedData {
+  static constexpr std::string_view kName = "fs.read_relayed_data";
+  static constexpr Channel kChannel = Channel::kData;
+  using Reply = BlockList;
+
+  FileRange range;
+  uint64_t version = 0;
+  /// The sender's `RelayPlan::sequence`. It waits only for fetches with a lower one, so that waits
+  /// form no cycle.
+  uint64_t sequence = 0;
+
+  bool is_valid() const { return is_relay_range(range); }
+};
+
+}  // namespace mayfly
