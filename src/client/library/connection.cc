@@ -54,8 +54,9 @@ void Call::submit_request(const ipc::Request& request) {
 }
 
 ipc::Reply Call::wait_for_reply() {
-  ipc::Slot& slot = connection_->header_.slots[get_slot_index()];
-  return connection_->wait_for_completion(slot) ? slot.reply : ipc::Reply{ipc::kUseMount};
+  const size_t index = get_slot_index();
+  const bool has_completed = connection_->wait_for_completion(SlotMask{1} << index, index) != 0;
+  return has_completed ? connection_->header_.slots[index].reply : ipc::Reply{ipc::kUseMount};
 }
 
 const std::byte* Call::get_lent_bytes(size_t index) const {
@@ -163,19 +164,34 @@ void Connection::ring_doorbell() {
   if (!has_rung) is_socket_lost_ = true;
 }
 
-bool Connection::wait_for_completion(ipc::Slot& slot) {
-  spin_until_completed(slot.state);
-  SlotState expected = SlotState::kSubmitted;
-  slot.state.compare_exchange_strong(expected, SlotState::kClientSleeping);
-  while (slot.state != SlotState::kCompleted) {
-    if (!is_usable()) return false;
-    if (!ipc::wait_on_futex(slot.state, SlotState::kClientSleeping, kCheckInterval)) {
+/// Returns those of `slots` that have completed.
+SlotMask Connection::replace_states(SlotMask slots, SlotState old_state, SlotState new_state) {
+  SlotMask completed_slots = 0;
+  for (; slots != 0; slots &= slots - 1) {
+    const int index = std::countr_zero(slots);
+    SlotState state = old_state;
+    header_.slots[index].state.compare_exchange_strong(state, new_state);
+    if (state == SlotState::kCompleted) completed_slots |= SlotMask{1} << index;
+  }
+  return completed_slots;
+}
+
+SlotMask Connection::wait_for_completion(SlotMask slots, size_t oldest_index) {
+  spin_until_completed(header_.slots[oldest_index].state);
+  if (header_.slots[oldest_index].state == SlotState::kCompleted)
+    return SlotMask{1} << oldest_index;
+  while (true) {
+    const uint32_t wake_count = header_.wake_count;
+    // The remaining requests need no wake-up while the caller is awake.
+    if (replace_states(slots, SlotState::kSubmitted, SlotState::kClientSleeping) != 0)
+      return replace_states(slots, SlotState::kClientSleeping, SlotState::kSubmitted);
+    if (!is_usable()) return 0;
+    if (!ipc::wait_on_futex_bits(header_.wake_count, wake_count, slots, kCheckInterval)) {
       CallScope::deliver_unhandled_signals();
       // The daemon ends the session if the application has closed the socket.
       if (socket_.use_number([](int socket) { return socket < 0; })) is_socket_lost_ = true;
     }
   }
-  return true;
 }
 
 }  // namespace mayfly::client

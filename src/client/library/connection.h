@@ -30,7 +30,8 @@ class Call {
   /// Returns the lent bytes of the block with `index` in a reply.
   const std::byte* get_lent_bytes(size_t index) const;
 
-  /// Follows each reply with `is_lent`. Returns whether its bytes have been valid until now.
+  /// Follows each reply with `is_lent`, and one with `is_partial` whose remainder is not requested.
+  /// Returns whether the lent bytes have been valid until now.
   bool return_loan();
 
  private:
@@ -68,6 +69,10 @@ class Connection {
   /// in order, and before all others. A thread that has a call must not wait.
   Call begin_call(size_t buffer_size, bool may_wait = true);
 
+  /// Waits until a request of the caller in `slots` has completed, and returns the slots of some
+  /// that have. Returns 0 if the connection has become unusable. `oldest_index` is one of `slots`.
+  ipc::SlotMask wait_for_completion(ipc::SlotMask slots, size_t oldest_index);
+
   /// Lets the daemon reuse the pages of the returned loans without waiting for the next request.
   void announce_returned_loans() {
     if (header_.returned_slots != 0 && header_.is_polled == 0) ring_doorbell();
@@ -90,7 +95,8 @@ class Connection {
   ipc::SlotMask wait_for_slots(size_t count);
   void release_slots(ipc::SlotMask slots);
   void ring_doorbell();
-  bool wait_for_completion(ipc::Slot& slot);
+  ipc::SlotMask replace_states(ipc::SlotMask slots, ipc::SlotState old_state,
+                               ipc::SlotState new_state);
 
   PrivateDescriptor& socket_;
   const std::array<ipc::Mapping, ipc::kRegionCount> regions_;

@@ -61,7 +61,8 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
   const FileId id = decode_inode_number(file_.identity.inode);
   SegmentCursor cursor(segments);
   uint64_t cached_length = 0;
-  if (const auto file = connection->get_mirror().find_attributes(id)) {
+  const auto file = connection->get_mirror().find_attributes(id);
+  if (file) {
     length = std::clamp<int64_t>(static_cast<int64_t>(file->size) - offset, 0, length);
     // `transfer_data` checks the memory of each piece, while later ones are in flight.
     if (connection->get_blocks().contains({id, file->version, offset / kBlockSize})) {
@@ -74,7 +75,7 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
                                 .handle = file_.handle,
                                 .offset = offset + cached_length,
                                 .length = length - cached_length};
-  const TransferResult result = transfer_data(*connection, request, cursor);
+  const TransferResult result = transfer_data(*connection, request, cursor, bool{file});
   if (result.error == ipc::kUseMount) return kUseMount;
   // A short count would pass for the end of the file, and the next read may not repeat the error.
   return result.error != 0 ? -result.error : static_cast<int64_t>(cached_length + result.length);

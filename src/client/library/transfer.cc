@@ -1,6 +1,7 @@
 #include "client/library/transfer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "client/library/bulk_copy.h"
 #include "client/library/user_memory.h"
@@ -16,8 +17,19 @@ constexpr uint64_t kMinLentLength = 128 * kKiB;
 constexpr uint64_t kMinLentPieceCount = 4;
 
 struct Piece {
-  Call call;
-  uint64_t length = 0;
+  Call call;  ///< Is empty unless the piece is in flight.
+  ipc::Request request;
+  SegmentCursor segments;
+};
+
+/// Where the first piece has failed or was short.
+struct TransferEnd {
+  uint64_t offset = 0;
+  int error = 0;
+
+  void lower_to(TransferEnd other) {
+    if (other.offset < offset) *this = other;
+  }
 };
 
 /// Returns the first piece of `request`, which the daemon may answer with a loan if `may_borrow`.
@@ -38,24 +50,52 @@ void scatter_lent_bytes(const Call& call, uint64_t offset, uint64_t length,
   }
 }
 
-/// Adds a completed piece at the file offset `offset` to `result`. Returns whether the transfer
-/// continues.
-bool finish_piece(const Piece& piece, uint64_t offset, const ipc::Reply& reply,
-                  SegmentCursor& segments, TransferResult& result) {
-  result.error = reply.error;
-  if (reply.error != 0) return false;
-  const uint64_t length = std::min(piece.length, reply.length);
-  if (!segments.is_writable(length)) {
-    result.error = ipc::kUseMount;
-    return false;
-  }
+/// Copies the bytes of the `reply` to `piece`, unless those lie after `end`.
+void copy_reply(Piece& piece, const ipc::Reply& reply, TransferEnd& end) {
+  const uint64_t offset = piece.request.offset;
+  if (offset >= end.offset) return;
+  if (reply.error != 0) return end.lower_to({offset, reply.error});
+  const uint64_t length = std::min(piece.request.length, reply.length);
+  if (!piece.segments.is_writable(length)) return end.lower_to({offset, ipc::kUseMount});
   if (reply.is_lent) {
-    scatter_lent_bytes(piece.call, offset, length, segments);
+    scatter_lent_bytes(piece.call, offset, length, piece.segments);
   } else {
-    segments.scatter_bytes({piece.call.get_buffer(), length});
+    piece.segments.scatter_bytes({piece.call.get_buffer(), length});
   }
-  result.length += length;
-  return length == piece.length;
+  if (length < piece.request.length && !reply.is_partial) end.lower_to({offset + length});
+}
+
+/// Takes the reply to `piece`, and requests its remainder or ends its call.
+void finish_piece(Piece& piece, TransferEnd& end) {
+  const ipc::Reply reply = piece.call.wait_for_reply();
+  copy_reply(piece, reply, end);
+  if (reply.is_partial && piece.request.offset < end.offset) {
+    piece.request.is_chained = 1;
+    piece.request.offset += reply.length;
+    piece.request.length -= reply.length;
+    return piece.call.submit_request(piece.request);
+  }
+  if ((reply.is_lent || reply.is_partial) && !piece.call.return_loan())
+    end.lower_to({piece.request.offset, ipc::kUseMount});
+  piece.call = {};
+}
+
+/// Waits for the first piece in flight, or for any.
+Piece& wait_for_piece(Connection& connection, std::span<Piece> pieces, bool accepts_any) {
+  Piece* first = nullptr;
+  ipc::SlotMask slots = 0;
+  for (Piece& piece : pieces) {
+    if (!piece.call) continue;
+    slots |= ipc::SlotMask{1} << piece.call.get_slot_index();
+    if (first == nullptr || piece.request.offset < first->request.offset) first = &piece;
+  }
+  if (!accepts_any || std::popcount(slots) <= 1) return *first;
+  connection.announce_returned_loans();
+  slots = connection.wait_for_completion(slots, first->call.get_slot_index());
+  const auto completed = std::ranges::find_if(pieces, [&](const Piece& piece) {
+    return piece.call && (slots >> piece.call.get_slot_index() & 1) != 0;
+  });
+  return completed == pieces.end() ? *first : *completed;
 }
 
 }  // namespace
@@ -86,42 +126,39 @@ void SegmentCursor::scatter_bytes(std::span<const std::byte> input) {
   }
 }
 
-TransferResult transfer_data(Connection& connection, ipc::Request request, SegmentCursor segments) {
+void SegmentCursor::skip_bytes(size_t length) {
+  while (length > 0) length -= take_bytes(length).size();
+}
+
+TransferResult transfer_data(Connection& connection, ipc::Request request, SegmentCursor segments,
+                             bool is_within_size) {
+  if (request.length == 0) return {};
   std::array<Piece, kMaxPiecesInFlight> pieces;
-  size_t submitted_count = 0;
-  size_t completed_count = 0;
-  bool should_continue = true;
   const uint64_t first_offset = request.offset;
   const bool may_borrow = request.length >= kMinLentLength && connection.has_shared_pages();
-  TransferResult result;
-  while (completed_count < submitted_count || (should_continue && request.length > 0)) {
-    const size_t pending_count = submitted_count - completed_count;
-    if (should_continue && request.length > 0 && pending_count < pieces.size()) {
+  TransferEnd end{request.offset + request.length};
+  while (true) {
+    const auto pending_count = static_cast<size_t>(
+        std::ranges::count_if(pieces, [](const Piece& piece) { return bool{piece.call}; }));
+    if (request.offset < end.offset && pending_count < pieces.size()) {
       const ipc::Request part = plan_piece(connection, request, may_borrow);
       if (Call call = connection.begin_call(may_borrow ? part.flags : part.length,
                                             /*may_wait=*/pending_count == 0)) {
         call.submit_request(part);
-        pieces[submitted_count++ % pieces.size()] = {std::move(call), part.length};
+        *std::ranges::find_if(pieces, [](const Piece& piece) { return !piece.call; }) = {
+            std::move(call), part, segments};
+        segments.skip_bytes(part.length);
         request.offset += part.length;
         request.length -= part.length;
         continue;
       }
-      if (pending_count == 0) {
-        result.error = ipc::kUseMount;
-        break;
-      }
+      if (pending_count == 0) end.lower_to({request.offset, ipc::kUseMount});
     }
-    Piece piece = std::move(pieces[completed_count++ % pieces.size()]);
-    const ipc::Reply reply = piece.call.wait_for_reply();
-    should_continue = should_continue &&
-                      finish_piece(piece, first_offset + result.length, reply, segments, result);
-    if (reply.is_lent && !piece.call.return_loan()) {
-      result.error = ipc::kUseMount;
-      should_continue = false;
-    }
+    if (pending_count == 0) break;
+    finish_piece(wait_for_piece(connection, pieces, is_within_size), end);
   }
   if (may_borrow) connection.announce_returned_loans();
-  return result;
+  return {end.offset - first_offset, end.error};
 }
 
 }  // namespace mayfly::client

@@ -14,6 +14,7 @@ inline constexpr int kUseMount = -ipc::kUseMount;
 /// The unprocessed part of an I/O vector. Not thread-safe.
 class SegmentCursor {
  public:
+  SegmentCursor() = default;
   explicit SegmentCursor(std::span<const iovec> segments) : segments_(segments) {}
 
   /// Consumes and returns the next contiguous bytes: at most `max_size`, and maybe none.
@@ -23,6 +24,7 @@ class SegmentCursor {
   bool is_writable(size_t length) const;
 
   void scatter_bytes(std::span<const std::byte> input);
+  void skip_bytes(size_t length);
 
  private:
   std::span<const iovec> segments_;
@@ -34,7 +36,10 @@ struct TransferResult {
   int error = 0;
 };
 
-/// Executes a `request` of any length. `segments` hold at least as much.
-TransferResult transfer_data(Connection& connection, ipc::Request request, SegmentCursor segments);
+/// Executes a `request` of any length. `segments` hold at least as much. If the request
+/// `is_within_size`, pieces are copied as they arrive, so that a slow one keeps no other in the
+/// daemon's memory. Otherwise they are copied in order, which changes no byte after the file's end.
+TransferResult transfer_data(Connection& connection, ipc::Request request, SegmentCursor segments,
+                             bool is_within_size);
 
 }  // namespace mayfly::client

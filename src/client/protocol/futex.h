@@ -27,4 +27,19 @@ void wake_futex_waiters(const std::atomic<T>& word) {
   ::syscall(SYS_futex, &word, FUTEX_WAKE, INT_MAX);
 }
 
+/// As `wait_on_futex`, but only a wake-up whose mask has a bit of `mask` ends the sleep.
+inline bool wait_on_futex_bits(const std::atomic<uint32_t>& word, uint32_t value, uint32_t mask,
+                               Duration timeout) {
+  timespec now = {};
+  ::clock_gettime(CLOCK_MONOTONIC, &now);
+  const timespec deadline =
+      make_timespec(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec) + timeout);
+  return ::syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, value, &deadline, nullptr, mask) == 0 ||
+         errno != ETIMEDOUT;
+}
+
+inline void wake_futex_bits(const std::atomic<uint32_t>& word, uint32_t mask) {
+  ::syscall(SYS_futex, &word, FUTEX_WAKE_BITSET, INT_MAX, nullptr, nullptr, mask);
+}
+
 }  // namespace mayfly::ipc

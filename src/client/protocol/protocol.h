@@ -29,7 +29,7 @@
 namespace mayfly::ipc {
 
 /// Increase it with every change of a shared layout. A client of another version uses the mount.
-inline constexpr uint32_t kProtocolVersion = 9;
+inline constexpr uint32_t kProtocolVersion = 10;
 
 /// The error code of a request that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;
@@ -92,8 +92,7 @@ struct HelloMessage {
 enum class Operation : uint8_t {
   /// Reads `length` bytes at `offset` of `file`, which `handle` has open, into the buffer. For a
   /// descriptor of the read mount, `handle` is 0. Unless `flags` is 0, it is the size of the
-  /// buffer,
-  /// which may be less than `length`, and the reply may have `is_lent`.
+  /// buffer, which may be less than `length`, and the reply may have `is_lent` or `is_partial`.
   kRead,
   /// Writes `length` bytes of the buffer. `handle` may be 0, and `flags` is the handle's epoch: see
   /// `ClientWrite`. `Reply::length` is the handle, or the epoch after `kRepeatWithEpoch`.
@@ -106,7 +105,8 @@ enum class Operation : uint8_t {
 /// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.
 struct Request {
   Operation operation = Operation::kRead;
-  uint8_t is_chained = 0;  ///< Set for each piece of a long `kWrite`.
+  /// Set for each piece of a long `kWrite`, and for a `kRead` that follows `Reply::is_partial`.
+  uint8_t is_chained = 0;
   /// 0, or 1 + the slot of the preceding piece. If that fails, this one fails without an effect.
   uint8_t predecessor = 0;
   uint32_t flags = 0;  ///< Their meaning depends on `operation`.
@@ -121,11 +121,13 @@ struct Reply {
   /// The bytes of a `kRead` are in the block region. The buffer has their `uint32_t` offset there,
   /// one for each block of the file that they touch. The client then sets `returned_slots`.
   bool is_lent = false;
+  /// The buffer has only the first bytes of a `kRead`. The client then requests the remainder in
+  /// the same slot, or sets `returned_slots`.
+  bool is_partial = false;
   uint64_t length = 0;
 };
 
-// NOLINTNEXTLINE(performance-enum-size): a futex has 32 bits.
-enum class SlotState : uint32_t { kSubmitted, kClientSleeping, kCompleted };
+enum class SlotState : uint8_t { kSubmitted, kClientSleeping, kCompleted };
 
 inline constexpr size_t kCacheLineSize = 64;
 
@@ -155,6 +157,8 @@ struct alignas(4 * kKiB) SessionHeader {
       has_ended;  ///< The daemon sets it before it reuses the pages that it has lent.
   std::atomic<SlotMask> returned_slots;  ///< Of the replies with `is_lent` that have been copied.
   uint32_t shared_page_bytes;            ///< The offset of the `BlockTable` in the block region.
+  /// Counts the completions of slots with `kClientSleeping`. Threads sleep on it with a `SlotMask`.
+  std::atomic<uint32_t> wake_count;
   std::array<Slot, kSlotCount> slots;
   AccessLog access_log;
   MappedFileTable mapped_files;

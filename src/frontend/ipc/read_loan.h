@@ -6,10 +6,14 @@
 
 namespace mayfly::ipc {
 
-/// The shared pages from which a client copies the result of a read.
+/// What the daemon keeps of a read until the client has copied its result.
 struct ReadLoan {
-  std::vector<Buffer> pages;
-  Credit credit;  ///< That of the read, so that the loans in progress fit into the pool.
+  std::vector<Buffer> pages;  ///< Shared pages, from which the client copies.
+  /// If too few of those were free: the bytes after the ones in the client's buffer.
+  std::optional<ReadResult> remainder;
+  uint64_t remainder_offset = 0;
+  Credit credit;     ///< That of the read, so that the loans in progress fit into the pool.
+  TimePoint expiry;  ///< Of `credit` and `remainder`.
 };
 
 /// Returns how many bytes of `data` lie outside the shared pages.

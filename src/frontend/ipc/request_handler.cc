@@ -1,5 +1,6 @@
 #include "frontend/ipc/request_handler.h"
 
+#include "base/planted_bug.h"
 #include "frontend/fuse/read_mount/read_mount.h"
 #include "frontend/ipc/mutation_requests.h"
 #include "frontend/ipc/path_requests.h"
@@ -19,25 +20,47 @@ std::optional<FileHandle> find_read_handle(const Context& context, const Request
                                                                : std::nullopt;
 }
 
-/// Passes `data` to the client, in `loan` or else in `buffer`. Returns false if neither has room.
-Task<bool> deliver_data(ReadResult& data, const Request& request, std::span<std::byte> buffer,
-                        ReadLoan* loan) {
-  const bool fits_buffer = data.length <= (request.flags != 0 ? request.flags : buffer.size());
+/// Passes `data` to the client, in `loan` or else in `buffer`. What fits into neither becomes the
+/// loan's remainder, since a repeated read would fetch it again.
+Task<Reply> deliver_data(ReadResult data, const Request& request, std::span<std::byte> buffer,
+                         ReadLoan* loan) {
+  const uint64_t copy_length =
+      std::min<uint64_t>(data.length, request.flags != 0 ? request.flags : buffer.size());
   const uint64_t unshared_bytes = request.flags != 0 ? count_unshared_bytes(data) : data.length;
-  const bool should_lend = !fits_buffer || unshared_bytes < data.length;
-  bool is_lent = false;
+  const bool should_lend = copy_length < data.length || unshared_bytes < data.length;
+  Reply reply;
   co_await RunUnlocked(
       [&] {
-        is_lent = should_lend && lend_pages(data, request.offset, *loan, buffer);
-        if (should_lend && !is_lent) loan->pages.clear();
-        if (!is_lent && fits_buffer)
-          copy_blocks(data.blocks, request.offset, buffer.first(data.length));
+        reply.is_lent = should_lend && lend_pages(data, request.offset, *loan, buffer);
+        if (should_lend && !reply.is_lent) loan->pages.clear();
+        reply.length = reply.is_lent ? data.length : copy_length;
+        reply.is_partial = reply.length < data.length;
+        if (reply.is_partial) {
+          loan->remainder_offset = request.offset + reply.length;
+          loan->remainder = {
+              data.length - reply.length,
+              slice_blocks(data.blocks, loan->remainder_offset, request.offset + data.length)};
+          data.blocks = slice_blocks(data.blocks, request.offset, loan->remainder_offset);
+        }
+        if (!reply.is_lent) copy_blocks(data.blocks, request.offset, buffer.first(copy_length));
         data.blocks.clear();
       },
       unshared_bytes >= kMinBulkBytes);
   Credit credit = std::move(data.credit);
-  if (is_lent) loan->credit = std::move(credit);
-  co_return is_lent || fits_buffer;
+  if (reply.is_lent || reply.is_partial) loan->credit = std::move(credit);
+  co_return reply;
+}
+
+/// Empties `loan`, and returns its remainder if `request` asks for that.
+std::optional<ReadResult> take_remainder(const Request& request, ReadLoan* loan) {
+  if (loan == nullptr || !loan->remainder) return std::nullopt;
+  ReadLoan previous = std::exchange(*loan, {});
+  if (request.offset != previous.remainder_offset || request.length < previous.remainder->length ||
+      is_bug_planted("remainder_is_read_again")) {
+    return std::nullopt;
+  }
+  previous.remainder->credit = std::move(previous.credit);
+  return std::move(previous.remainder);
 }
 
 Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer,
@@ -57,21 +80,25 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
       context.kernel_files.may_be_mapped(request.file)) {
     co_return Reply{kUseMount};
   }
-  Result<ReadResult> data =
-      co_await context.file_system.read_file(*handle, request.offset, request.length);
-  if (!data) co_return Reply{data.get_error().to_errno()};
+  std::optional<ReadResult> data = take_remainder(request, loan);
+  if (!data) {
+    Result<ReadResult> result =
+        co_await context.file_system.read_file(*handle, request.offset, request.length);
+    if (!result) co_return Reply{result.get_error().to_errno()};
+    data = *std::move(result);
+  }
   if (context.kernel_files.is_catching_up()) {
     data->credit = {};  // The catch-up reads too.
     co_await context.kernel_files.catch_up();
   }
-  if (!co_await deliver_data(*data, request, buffer, loan)) co_return Reply{kUseMount};
+  const Reply reply = co_await deliver_data(*std::move(data), request, buffer, loan);
   if (request.handle != 0) {
     co_await context.kernel_files.revalidate_after_read(
-        *handle, data->length > 0 ? request.offset + data->length : 0);
+        *handle, reply.length > 0 ? request.offset + reply.length : 0);
     context.cache.export_file(request.file);
   }
   if (needs_revalidation()) co_return Reply{kUseMount};
-  co_return Reply{.is_lent = loan != nullptr && !loan->pages.empty(), .length = data->length};
+  co_return reply;
 }
 
 }  // namespace

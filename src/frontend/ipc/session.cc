@@ -12,6 +12,8 @@ namespace {
 
 /// A stopped client keeps its loans, but not for long the credit that other reads and writes need.
 constexpr Duration kLoanCreditTimeout = 100ms;
+/// A remainder ends with its credit, so this must outlast the client's wait for a busy processor.
+constexpr Duration kRemainderTimeout = 1s;
 
 /// Returns 0 for a process outside this PID namespace.
 pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
@@ -72,7 +74,7 @@ bool Session::poll_events() {
   // A slot is returned before it is submitted again, so the masks are read in the opposite order.
   const SlotMask slots = header_.submitted_slots.exchange(0);
   executor_.post([this, slots, returned_slots = header_.returned_slots.exchange(0)] {
-    end_loans(returned_slots | slots);
+    end_loans(returned_slots);
     start_requests(slots);
   });
   return true;
@@ -101,7 +103,7 @@ void Session::start_requests(SlotMask slots) {
 
 std::shared_ptr<ChainedWrite> Session::link_request(const Request& request, size_t index) {
   std::shared_ptr<ChainedWrite> link;
-  if (request.is_chained != 0) {
+  if (request.operation == Operation::kWrite && request.is_chained != 0) {
     const bool has_predecessor = request.predecessor > 0 && request.predecessor <= kSlotCount;
     link =
         std::make_shared<ChainedWrite>(has_predecessor ? links_[request.predecessor - 1] : nullptr);
@@ -114,11 +116,22 @@ void Session::end_loans(SlotMask slots) {
 }
 
 void Session::add_loan(size_t index, ReadLoan loan) {
+  loan.expiry = executor_.get_time() + (loan.remainder ? kRemainderTimeout : Duration());
   loans_[index] = std::move(loan);
-  if (credit_timer_) return;
+  if (!credit_timer_) start_credit_timer();
+}
+
+void Session::start_credit_timer() {
   credit_timer_ = executor_.start_timer(executor_.get_time() + kLoanCreditTimeout, [this] {
-    for (ReadLoan& old_loan : loans_) old_loan.credit = {};
     credit_timer_.reset();
+    for (ReadLoan& loan : loans_) {
+      if (loan.expiry <= executor_.get_time()) {
+        loan.remainder.reset();
+        loan.credit = {};
+      } else if (!credit_timer_) {
+        start_credit_timer();
+      }
+    }
   });
 }
 
@@ -133,19 +146,24 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
   const Request request = copy_request(slot);
   const std::shared_ptr<ChainedWrite> link = link_request(request, index);
-  ReadLoan loan;
+  ReadLoan loan = std::exchange(loans_[index], {});
+  if (request.operation != Operation::kRead || request.is_chained == 0 || !loan.remainder)
+    loan = {};
   const Reply reply =
       co_await handle_request(context_, request, buffer.subspan(buffer.size() / kSlotCount * index),
                               link.get(), &loan)
           .bind_process(process_);
   if (link) link->finish(/*is_stored=*/false);
-  if (reply.is_lent) add_loan(index, std::move(loan));
+  if (reply.is_lent || reply.is_partial) add_loan(index, std::move(loan));
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();
   slot.reply = reply;
   if (slot.state.exchange(SlotState::kCompleted) == SlotState::kClientSleeping) {
-    executor_.post_unlocked([self = std::move(self), &slot] { wake_futex_waiters(slot.state); });
+    ++header_.wake_count;
+    executor_.post_unlocked([self = std::move(self), index] {
+      wake_futex_bits(self->header_.wake_count, SlotMask{1} << index);
+    });
   }
 }
 

@@ -35,6 +35,7 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   std::shared_ptr<ChainedWrite> link_request(const Request& request, size_t index);
   void end_loans(SlotMask slots);
   void add_loan(size_t index, ReadLoan loan);
+  void start_credit_timer();
   void publish_lease();
   Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
   Task<> end_session(std::shared_ptr<Session> self);

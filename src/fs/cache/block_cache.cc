@@ -12,8 +12,13 @@ namespace {
 
 /// A fetch that has been idle for this time may be dropped for other readahead.
 constexpr Duration kReadaheadRetention = 200ms;
-/// A fetch whose memory is a loan is dropped when it has been idle for a whole interval.
+/// A fetch whose memory is a loan may be dropped when it has been idle for a whole interval.
 constexpr Duration kLoanCheckInterval = 1s;
+/// The reader of an idle fetch may only be queued behind others, and would then fetch it again. So
+/// until this time, the dropped bytes are at most those that are read, over `kDropDivisor`.
+constexpr Duration kMaxReadaheadRetention = 10s;
+constexpr uint64_t kDropDivisor = 32;
+constexpr uint64_t kMinDropAllowance = 8 * kMiB;
 /// Releasing this much memory occupies a thread for a few milliseconds.
 constexpr uint64_t kReleaseStepBytes = 16 * kMiB;
 constexpr uint64_t kPopulationStepBytes = 512 * kKiB;
@@ -29,7 +34,11 @@ uint64_t BlockCache::Reader::round_up(uint64_t offset) const {
 }
 
 BlockCache::BlockCache(std::span<std::byte> region, uint64_t readahead_bytes)
-    : table_(region), history_(table_.get_capacity()), readahead_pool_(readahead_bytes) {}
+    : table_(region),
+      history_(table_.get_capacity()),
+      readahead_pool_(readahead_bytes),
+      max_drop_allowance_(std::max(readahead_bytes, kMinDropAllowance)),
+      drop_allowance_(max_drop_allowance_) {}
 
 bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
   // Readahead would take a chunk that is not yet imported for a hole.
@@ -41,6 +50,7 @@ bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
 Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,
                                                uint64_t end, RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
+  drop_allowance_ = std::min(drop_allowance_ + (end - begin) / kDropDivisor, max_drop_allowance_);
   uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
   if (end - begin < kLargeRead && can_prefetch())
     read_ahead_into_table(reader, {begin, end}, std::exchange(readahead, 0));
@@ -327,8 +337,20 @@ Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, Reque
   while (fetch->readahead_memory && fetch->readahead_memory->is_loan) {
     const TimePoint start_time = executor.get_time();
     co_await fetch->removed.wait(start_time + kLoanCheckInterval);
-    if (fetch->is_linked() && fetch->idle_since <= start_time) remove_fetch(*fetch);
+    if (fetch->is_linked() && fetch->idle_since <= start_time)
+      try_drop_fetch(*fetch, executor.get_time());
   }
+}
+
+bool BlockCache::try_drop_fetch(Fetch& fetch, TimePoint now) {
+  const uint64_t length = fetch.range.end - fetch.range.begin;
+  if (now < fetch.idle_since + kReadaheadRetention) return false;
+  if (now < fetch.idle_since + kMaxReadaheadRetention && !is_bug_planted("drops_are_unlimited")) {
+    if (drop_allowance_ < length) return false;
+    drop_allowance_ -= length;
+  }
+  remove_fetch(fetch);
+  return true;
 }
 
 void BlockCache::remove_fetch(Fetch& fetch) {
@@ -379,10 +401,9 @@ std::optional<BlockCache::ReadaheadMemory> BlockCache::reserve_readahead_memory(
       return {{*std::move(loan), /*is_loan=*/true}};
     }
     if (idle_fetches_.empty() ||
-        client.node.executor.get_time() < idle_fetches_.front().idle_since + kReadaheadRetention) {
+        !try_drop_fetch(idle_fetches_.front(), client.node.executor.get_time())) {
       return std::nullopt;
     }
-    remove_fetch(idle_fetches_.front());
   }
 }
 

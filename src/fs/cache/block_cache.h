@@ -106,6 +106,7 @@ class BlockCache {
   std::shared_ptr<Fetch> start_fetch(const Reader& reader, uint64_t begin, uint64_t end,
                                      std::optional<ReadaheadMemory> readahead_memory);
   Task<> run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope);
+  bool try_drop_fetch(Fetch& fetch, TimePoint now);
   void remove_fetch(Fetch& fetch);
   ReadaheadWindow start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
   void link_if_idle(Fetch& fetch, TimePoint now);
@@ -138,6 +139,8 @@ class BlockCache {
   uint64_t inserted_block_count_ = 0;
   AccessHistory history_;
   CreditPool readahead_pool_;
+  const uint64_t max_drop_allowance_;
+  uint64_t drop_allowance_;  ///< The bytes of idle fetches that `try_drop_fetch` may still drop.
   /// By file, version and end offset. The fetches of one version do not overlap.
   absl::btree_map<std::tuple<FileId, uint64_t, uint64_t>, std::shared_ptr<Fetch>> fetches_;
   IntrusiveList<Fetch> idle_fetches_;

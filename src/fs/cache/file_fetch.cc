@@ -1,10 +1,7 @@
 #include "fs/cache/file_fetch.h"
 
 #include "base/planted_bug.h"
-#include "base/task_group.h"
 #include "fs/cache/block_cache.h"
-#include "fs/cache/relay_reads.h"
-#include "fs/io/chunk_reads.h"
 #include "fs/namespace/names.h"
 
 namespace mayfly {
@@ -45,40 +42,20 @@ Task<std::vector<std::optional<BlockList>>> take_intact_blocks(LookUpContents& c
   co_return blocks;
 }
 
-/// Appends the clipped `ranges` to those of `fetched`.
-Task<Status> fetch_ranges(Client& client, FetchedFile& fetched, std::span<const ByteRange> ranges,
-                          LookUpContents contents, RequestScope scope) {
-  FileState& file = *fetched.file;
-  const auto is_unchanged = [&] {
-    return BlockCache::is_cacheable(client, file) &&
-           file.inode.attributes.version == fetched.attributes.version;
-  };
-  const auto read_range = [&](FetchedRange& part) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(
-        part.blocks,
-        co_await read_chunks(client, file, {file.get_id(), part.range.begin, part.range.end},
-                             file.backup_reads, scope));
-    co_return {};
-  };
+/// Appends the clipped ranges that `contents` has to those of `fetched`.
+Task<Status> take_ranges(Client& client, FetchedFile& fetched, LookUpContents contents) {
   auto received = co_await take_intact_blocks(contents, fetched.attributes);
-  if (!is_unchanged()) co_return Error{kConflict};
-  received.resize(ranges.size());
-  fetched.ranges.reserve(ranges.size());  // The reads refer to the elements.
-  TaskGroup reads(client.node.executor);
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const ByteRange range{ranges[index].begin,
-                          std::min(ranges[index].end, fetched.attributes.size)};
-    if (range.begin >= range.end || (!received[index] && RelayReads::is_hot(client, file)))
-      continue;
-    FetchedRange& part = fetched.ranges.emplace_back(range);
-    if (received[index]) {
-      part.blocks = *std::move(received[index]);
-    } else {
-      reads.spawn(read_range(part));
-    }
+  if (!BlockCache::is_cacheable(client, *fetched.file) ||
+      fetched.file->inode.attributes.version != fetched.attributes.version) {
+    co_return Error{kConflict};
   }
-  CO_RETURN_IF_ERROR(co_await reads.join());
-  co_return is_unchanged() ? Status() : Error{kConflict};
+  for (size_t index = 0; index < received.size(); ++index) {
+    const ByteRange range{contents.ranges[index].begin,
+                          std::min(contents.ranges[index].end, fetched.attributes.size)};
+    if (range.begin < range.end && received[index])
+      fetched.ranges.push_back({range, *std::move(received[index])});
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -101,8 +78,7 @@ Task<Result<FetchedFile>> fetch_file(Client& client, FetchItem item, RequestScop
   if (fetched.attributes.type == FileType::kRegular && !file.is_damaged() &&
       BlockCache::is_cacheable(client, file)) {
     if (item.is_for_reader) client.users.prepare_open(file, scope);
-    CO_RETURN_IF_ERROR(
-        co_await fetch_ranges(client, fetched, item.ranges, std::move(contents), scope));
+    CO_RETURN_IF_ERROR(co_await take_ranges(client, fetched, std::move(contents)));
   }
   co_return fetched;
 }

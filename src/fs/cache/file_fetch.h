@@ -20,15 +20,15 @@ struct FetchedRange {
 struct FetchedFile {
   FileRef file;
   Attributes attributes;
-  /// The non-empty parts of the item's ranges within the size, with the data of
-  /// `attributes.version`. There are none unless the file was `BlockCache::is_cacheable`. Of a
-  /// hot file there are only those that the lookup has brought: `BlockCache` fetches the others.
+  /// Those of the item's ranges that have come with the lookup, clipped to the size, with the data
+  /// of `attributes.version`. There are none unless the file was `BlockCache::is_cacheable`.
   std::vector<FetchedRange> ranges;
 };
 
-/// Fetches, caches and exports the entry and the inode of `item`, and returns its data, for whose
-/// memory the caller accounts. That takes one round trip if the data is in the RAM of the entry's
-/// shard. With `scope.is_batched`, concurrent calls share their messages.
+/// Fetches, caches and exports the entry and the inode of `item`, and returns the data that is in
+/// the RAM of the entry's shard, for whose memory the caller accounts. Other data is left to
+/// `BlockCache`, whose fetches readers share. With `scope.is_batched`, concurrent calls share their
+/// messages.
 ///
 /// It is one attempt: it fails with kConflict if the file changes meanwhile.
 Task<Result<FetchedFile>> fetch_file(Client& client, FetchItem item, RequestScope scope);

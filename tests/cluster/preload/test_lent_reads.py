@@ -70,7 +70,7 @@ def test_readers_outnumber_the_shared_pages(start_store):
     store = start_store_with_file(start_store, "1200M")
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(Client(store.mounts[0], PRELOAD_PREFIX)) for _ in range(8)]
-        call_concurrently(clients, read_random_ranges, 15)
+        assert not any(call_concurrently(clients, read_random_ranges, 15))
 
 
 def test_stopped_readers_keep_their_bytes_and_block_no_other(start_store):

@@ -134,6 +134,34 @@ TEST_F(BlockCacheTest, ReadaheadOutlastsTheWaitForAnEarlierFetch) {
   expect_contents(kMiB, kMiB);
 }
 
+TEST(ReadaheadDropTest, QueuedReadersKeepTheirReadaheadAndAbandonedOneExpires) {
+  const auto count_fetches = [] {
+    constexpr size_t kFileCount = 24;
+    ClusterOptions options = make_cache_options();
+    options.budget.store_bytes = 256 * kMiB;
+    TestCluster cluster(options);
+    std::vector<FileHandle> handles(kFileCount + 2);
+    for (FileHandle& handle : handles)
+      handle = cluster.client.open_file(cluster.add_file(make_contents(3 * kMiB)).id).get();
+    const auto count_read_fetches = [&](FileHandle handle, uint64_t offset, Duration delay) {
+      cluster.take_requests();
+      cluster.client.read_file(handle, offset, kMiB).get();
+      cluster.run_for(delay);
+      return count_requests<ReadData>(cluster.take_requests());
+    };
+    size_t count = 0;
+    for (uint64_t offset = 0; offset < 3 * kMiB; offset += kMiB) {
+      for (size_t index = 0; index < kFileCount; ++index)
+        count += count_read_fetches(handles[index], offset, offset == 0 ? 300ms : 1ms);
+    }
+    EXPECT_EQ(count_read_fetches(handles[kFileCount], 0, 11s), 3);
+    EXPECT_EQ(count_read_fetches(handles[kFileCount + 1], 0, 1s), 3);
+    return count - 3 * kFileCount;
+  };
+  EXPECT_LE(count_fetches(), 11);  // 8 MiB, and a 32nd of the reads.
+  EXPECT_GT(run_with_bug("drops_are_unlimited", count_fetches), 40);
+}
+
 TEST(ReadaheadLoanTest, StoreWithADiskLendsMemoryForAWhile) {
   ClusterOptions options = make_cache_options();
   options.budget.readahead_bytes = 0;

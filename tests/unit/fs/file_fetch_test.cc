@@ -1,6 +1,10 @@
 #include "fs/cache/file_fetch.h"
 
+#include <numeric>
+
+#include "base/task_group.h"
 #include "file_system_fixture.h"
+#include "fs/cache/block_cache.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -9,17 +13,34 @@ namespace {
 constexpr ByteRange kHeader{0, kBlockSize};
 constexpr ByteRange kSlab{2 * kBlockSize, 4 * kBlockSize};
 
-/// Yields the bytes of the fetched ranges, one after another.
+/// Yields the bytes of the item's ranges, one after another. Like the prefetcher, it leaves those
+/// that the lookup lacks to the block cache.
 Task<Result<std::string>> fetch_bytes(Client& client, FetchItem item) {
   const RequestScope scope{.lease = client.node.membership.get_lease_id(), .is_batched = true};
-  CO_ASSIGN_OR_RETURN(const FetchedFile fetched, co_await fetch_file(client, item, scope));
-  std::string result;
-  for (const auto& [range, blocks] : fetched.ranges) {
-    std::string bytes(range.get_length(), '?');
-    copy_blocks(blocks, range.begin, std::as_writable_bytes(std::span(bytes)));
-    result += bytes;
+  CO_ASSIGN_OR_RETURN(FetchedFile fetched, co_await fetch_file(client, item, scope));
+  if (!BlockCache::is_cacheable(client, *fetched.file)) {
+    EXPECT_THAT(fetched.ranges, testing::IsEmpty());
+    co_return "";
   }
-  co_return result;
+  std::vector<std::string> parts(item.ranges.size());
+  const auto fetch_part = [&](size_t index) -> Task<Status> {
+    const ByteRange range{item.ranges[index].begin,
+                          std::min(item.ranges[index].end, fetched.attributes.size)};
+    if (range.begin >= range.end) co_return {};
+    BlockList blocks;
+    if (const auto part = std::ranges::find(fetched.ranges, range, &FetchedRange::range);
+        part != fetched.ranges.end()) {
+      blocks = std::move(part->blocks);
+    } else {
+      CO_ASSIGN_OR_RETURN(blocks, co_await client.blocks.read_range(client, *fetched.file,
+                                                                    range.begin, range.end, scope));
+    }
+    parts[index].assign(range.get_length(), '?');
+    copy_blocks(blocks, range.begin, std::as_writable_bytes(std::span(parts[index])));
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(parts.size(), parts.size(), fetch_part));
+  co_return std::accumulate(parts.begin(), parts.end(), std::string());
 }
 
 struct FetchCluster : TestCluster {

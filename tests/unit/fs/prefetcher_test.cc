@@ -110,6 +110,32 @@ TEST(PrefetcherTest, ScanWaitsForNoRequestAfterItsThirdFile) {
   EXPECT_EQ(cluster.get_counters().prefetch_hits, 37);
 }
 
+TEST(PrefetcherTest, ReaderSharesASlowPrefetchOfDataThatTheLookupLacks) {
+  ClusterOptions options = make_prefetch_options();
+  options.chunk_size = 4 * kBlockSize;  // The slab is in two later chunks.
+  ScanCluster cluster(4, options);
+  cluster.read_slabs(0, 2);
+  const FileId third_file = cluster.client.look_up(ScanCluster::get_name(2)).get().id;
+  const FileHandle third_handle = cluster.reader.open_file(third_file).get();
+  for (const ByteRange range : kScanRanges)
+    cluster.client.read_file(third_handle, range.begin, range.get_length()).get();
+  for (const NodeId node : cluster.get_live_nodes())
+    cluster.filter_replies<ReadData>(node, FrameAction::kHold);
+  cluster.take_requests();
+  cluster.reader.read_file(third_handle, 0, kScanRanges[0].end).get();
+  cluster.run_briefly();
+  ASSERT_GT(count_requests<ReadData>(cluster.take_requests()), 0);
+
+  const FileId file = cluster.client.look_up(ScanCluster::get_name(3)).get().id;
+  const ByteRange slab = kScanRanges[1];
+  const auto read =
+      cluster.reader.read_file(cluster.reader.open_file(file).get(), slab.begin, slab.get_length());
+  cluster.run_for(60ms);
+  EXPECT_EQ(count_requests<ReadData>(cluster.take_requests()), 0);
+  cluster.release_frames();
+  EXPECT_TRUE(read.get() == cluster.contents[3].substr(slab.begin, slab.get_length()));
+}
+
 TEST(PrefetcherTest, ScanSendsFewerRequestsThanItHasFiles) {
   ScanCluster cluster(120);
   cluster.read_slabs(0, 120);

@@ -68,5 +68,45 @@ TEST_F(LockedReadTest, ReadWaitsForALateRenewalOfTheLease) {
   EXPECT_EQ(read.get().error, 0);
 }
 
+TEST(PartialReplyTest, ReadWithoutSharedPagesIsFetchedOnce) {
+  const auto count_fetches = [] {
+    TestCluster cluster([] {
+      ClusterOptions options = make_test_options();
+      options.chunk_size = kMiB;
+      return options;
+    }());
+    const std::string contents = make_contents(512 * kKiB - 1000);
+    const FileId file = cluster.add_file(contents).id;
+    const FileHandle handle = cluster.client.open_file(file).get();
+    SimulatedNode& node = cluster.get_node(kClient);
+    OpenKernelFiles kernel_files;
+    const Context context{node.get_file_system(), node.get_stack().get_file_cache(),
+                          node.get_stack().get_prefetcher(), node.get_membership(), kernel_files};
+    constexpr uint32_t kBufferSize = 200'000;
+    constexpr uint64_t kFirstOffset = 777;
+    std::string bytes;
+    const auto read_file = [&]() -> Task<Status> {
+      Request request{.flags = kBufferSize, .file = file, .handle = handle.value};
+      std::string buffer(kBufferSize, '?');
+      ReadLoan loan;
+      for (Reply reply{.is_partial = true}; reply.is_partial; request.is_chained = 1) {
+        request.offset = kFirstOffset + bytes.size();
+        request.length = 512 * kKiB - bytes.size();
+        reply = co_await handle_request(context, request, std::as_writable_bytes(std::span(buffer)),
+                                        nullptr, &loan);
+        if (reply.error != 0 || reply.is_lent) co_return Error{EIO};
+        bytes += buffer.substr(0, reply.length);
+      }
+      co_return {};
+    };
+    cluster.take_requests();
+    cluster.client.start_task(read_file()).get();
+    EXPECT_TRUE(bytes == contents.substr(kFirstOffset));
+    return count_requests<ReadData>(cluster.take_requests());
+  };
+  EXPECT_EQ(count_fetches(), 1);
+  EXPECT_GT(run_with_bug("remainder_is_read_again", count_fetches), 1);
+}
+
 }  // namespace
 }  // namespace mayfly::ipc
