@@ -6,6 +6,7 @@
 #include "fs/cache/cache_lending.h"
 #include "fs/cache/relay_reads.h"
 #include "fs/imports/import_control.h"
+#include "fs/io/transfer_monitor.h"
 #include "fs/prefetch/prefetcher.h"
 #include "metadata/files/damaged_files.h"
 #include "metadata/metadata_service.h"
@@ -54,6 +55,7 @@ struct Node::Components {
       client, std::bind_front(acquire_server_reply_memory, std::ref(server_context.executor),
                               std::ref(replicas))};
   Prefetcher prefetcher{client};
+  TransferMonitor transfers{client_context};
   ImportControl import_control{client, metadata.get_importer()};
   std::unique_ptr<FileSystem> file_system = create_cluster_file_system(client, io_timeout);
 };
@@ -65,6 +67,7 @@ Node::Node(ClusterAccess& cluster, Store& store, const NodeOptions& options)
   const NodeContext& server = components_->server_context;
   components_->client.locality = options.locality;
   components_->client.prefetcher = &components_->prefetcher;
+  components_->client.transfers = &components_->transfers;
   serve_backup_reads(server, components_->replicas);
   start_client(components_->client);
   components_->client_context.executor.spawn(lend_cache_memory(components_->client));

@@ -132,10 +132,12 @@ void SimulatedNetwork::filter_frame(const FrameSummary& summary, uint32_t connec
 void SimulatedNetwork::enqueue_frame(Link link, uint32_t connection_id, const Frame& frame) {
   if (link_bytes_per_second_ == 0) return transmit_frame(link, connection_id, frame);
   const uint64_t byte_count = count_frame_bytes(frame);
-  // Both links carry the frame at the same time, so it arrives when the slower one has finished.
+  // All links carry the frame at the same time, so it arrives when the slowest one has finished.
+  const size_t link_count =
+      2 + throughput_limits_.count(link.first) + throughput_limits_.count(link.second);
   const auto finish_link = [this, link, connection_id,
                             copy = std::make_shared<Frame>(frame.header, frame.body),
-                            remaining_count = std::make_shared<int>(2)] {
+                            remaining_count = std::make_shared<size_t>(link_count)] {
     if (--*remaining_count == 0) transmit_frame(link, connection_id, *copy);
   };
   const auto transfer_frame = [&](std::map<NodeId, SharedLink>& links, NodeId node, NodeId peer) {
@@ -145,6 +147,10 @@ void SimulatedNetwork::enqueue_frame(Link link, uint32_t connection_id, const Fr
   };
   transfer_frame(outgoing_links_, link.first, link.second);
   transfer_frame(incoming_links_, link.second, link.first);
+  if (throughput_limits_.contains(link.first))
+    transfer_frame(throughput_limits_, link.first, link.second);
+  if (throughput_limits_.contains(link.second))
+    transfer_frame(throughput_limits_, link.second, link.first);
 }
 
 void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const Frame& frame) {

@@ -72,6 +72,12 @@ class SimulatedNetwork {
   /// Limits each direction of every node's link from now on. Call it at most once.
   void limit_links(uint64_t bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
 
+  /// Limits the sum of both directions of `node`, as a lack of processor time does. It needs
+  /// `limit_links`. Call it at most once for a node.
+  void limit_throughput(NodeId node, uint64_t bytes_per_second) {
+    throughput_limits_.try_emplace(node, simulation_, bytes_per_second);
+  }
+
   /// Also resets the connections of `node`, whose queued frames would keep their delays.
   void clear_link_faults(NodeId node);
 
@@ -125,6 +131,7 @@ class SimulatedNetwork {
   uint64_t link_bytes_per_second_ = 0;  ///< 0 means no limit.
   std::map<NodeId, SharedLink> outgoing_links_;
   std::map<NodeId, SharedLink> incoming_links_;
+  std::map<NodeId, SharedLink> throughput_limits_;
   std::map<NodeId, uint64_t> delivered_bytes_;  ///< By source, until its transport takes them.
   std::map<Link, RetransmissionCounts> echo_counts_;
   std::set<Link> blocked_links_;

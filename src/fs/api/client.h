@@ -22,6 +22,7 @@ namespace mayfly {
 class BlockCache;
 class ImportSource;
 class Prefetcher;
+class TransferMonitor;
 struct Importer;
 
 /// The parts of a node that the file operations use.
@@ -45,6 +46,7 @@ struct Client {
   ArrivedChunks arrived_chunks;
   ImportPrefetcher import_prefetcher;
   Prefetcher* prefetcher = nullptr;       ///< Is set before the first operation.
+  TransferMonitor* transfers = nullptr;   ///< Likewise.
   std::vector<FileId> unreported_damage;  ///< See `mark_damaged`.
   LockQueues lock_queues;
   SurvivorLocks survivor_locks{node, shards, cache};

@@ -1,6 +1,11 @@
 #include "fs/io/local_placement.h"
 
 #include <algorithm>
+#include <array>
+#include <bitset>
+
+#include "base/planted_bug.h"
+#include "fs/io/transfer_monitor.h"
 
 namespace mayfly {
 namespace {
@@ -15,6 +20,9 @@ constexpr uint64_t kSurplusDivisor = 48;
 
 /// Several files grow at once, so one takes only this part of the remaining surplus at a time.
 constexpr uint64_t kStepDivisor = 4;
+
+/// The divisors of `kShardsPerNode` with which a long file still has four shards.
+constexpr std::array<uint32_t, 5> kRoundSteps = {1, 2, 4, 8, 16};
 
 uint64_t get_remaining_surplus(LocalSpace& space) {
   const StoreUsage& usage = space.get_estimate().usage;
@@ -43,13 +51,60 @@ bool is_primary_here(const Client& client, ShardId shard) {
   return client.node.get_view().get_assignment(shard).primary.node == client.node.get_self();
 }
 
-/// Shard `s` starts on node `s % node_count`. Files take turns, which loads the backups evenly.
-LocalRange make_local_range(const Client& client, uint64_t begin, uint64_t end) {
+/// Shard `s` starts on node `s % node_count`, in *round* `s / node_count`.
+ShardId get_own_shard(const Client& client, uint32_t round) {
   const uint32_t node_count = client.node.get_view().get_node_count();
-  const uint32_t round = client.local_range_count % kShardsPerNode;
-  const ShardId first_shard{(client.node.get_self().value + round * node_count) %
-                            client.node.layout.shard_count};
-  return {begin, end, first_shard, node_count};
+  return {(client.node.get_self().value + round % kShardsPerNode * node_count) %
+          client.node.layout.shard_count};
+}
+
+/// Chunk `i` of a local range is in round `first_round + i * step`.
+struct RoundWalk {
+  uint32_t first_round = 0;
+  uint32_t step = 1;
+};
+
+/// Returns the rounds whose backup should get no new data. A store that is filling up needs the
+/// space of all nodes.
+std::bitset<kShardsPerNode> find_slow_rounds(const Client& client) {
+  std::bitset<kShardsPerNode> slow_rounds;
+  if (client.transfers->are_all_peers_normal() || is_bug_planted("slow_backup_gets_new_data"))
+    return slow_rounds;
+  const StoreUsage& usage = client.space.get_estimate().usage;
+  if (2 * usage.used.total_bytes > usage.capacity.total_bytes) return slow_rounds;
+  for (uint32_t round = 0; round < kShardsPerNode; ++round) {
+    const CopyId backup =
+        client.node.get_view().get_assignment(get_own_shard(client, round)).backup;
+    slow_rounds[round] = client.transfers->get_peer_state(backup.node) != PeerState::kNormal;
+  }
+  return slow_rounds;
+}
+
+/// Files take turns, which loads the backups evenly. If some are slow, `first_chunk` goes to
+/// another one, and the step is the shortest with which the smallest part of a long file goes to
+/// them.
+RoundWalk select_round_walk(const Client& client, uint32_t first_chunk) {
+  const std::bitset<kShardsPerNode> slow_rounds = find_slow_rounds(client);
+  if (slow_rounds.none() || slow_rounds.all()) return {client.local_range_count % kShardsPerNode};
+  uint32_t round = 0;
+  for (size_t turn = client.local_range_count % (kShardsPerNode - slow_rounds.count());
+       slow_rounds[round] || turn-- > 0;) {
+    ++round;
+  }
+  const auto get_slow_share = [&](uint32_t step) {
+    uint32_t share = 0;
+    for (uint32_t index = round % step; index < kShardsPerNode; index += step)
+      share += slow_rounds[index] ? step : 0;
+    return share;
+  };
+  const uint32_t step = std::ranges::min(kRoundSteps, {}, get_slow_share);
+  return {(round - first_chunk * step) % kShardsPerNode, step};
+}
+
+LocalRange make_local_range(const Client& client, uint64_t begin, uint64_t end) {
+  const RoundWalk walk = select_round_walk(client, begin / client.node.layout.chunk_size);
+  return {begin, end, get_own_shard(client, walk.first_round),
+          walk.step * client.node.get_view().get_node_count()};
 }
 
 /// Returns the offset from which the placement can change for a sequential write of `range`.
@@ -85,7 +140,8 @@ std::optional<LocalRange> plan_local_range(const Client& client, const FileState
   if (surplus == 0 || (!file.inode.local_range && is_on_this_node(std::nullopt)))
     return std::nullopt;
 
-  LocalRange planned = file.inode.local_range.value_or(make_local_range(client, *offset, 0));
+  LocalRange planned =
+      file.inode.local_range ? *file.inode.local_range : make_local_range(client, *offset, 0);
   const uint64_t step = std::min(range.begin, surplus / kStepDivisor) / layout.chunk_size;
   planned.end = (divide_rounding_up(range.end, layout.chunk_size) + step) * layout.chunk_size;
 

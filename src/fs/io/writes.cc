@@ -6,6 +6,7 @@
 #include "fs/io/append_call.h"
 #include "fs/io/chunk_reads.h"
 #include "fs/io/local_placement.h"
+#include "fs/io/transfer_monitor.h"
 #include "fs/io/write_payload.h"
 
 namespace mayfly {
@@ -39,6 +40,23 @@ Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
   activity.changed.notify_all();
 }
 
+/// Only a write whose primary is this node waits for a single peer, the backup, and so can judge
+/// it.
+Task<Result<WriteData::Reply>> call_and_monitor(Client& client, ChunkPiece piece,
+                                                const WriteData& request, RequestScope scope) {
+  const ShardAssignment& assignment = client.node.get_view().get_assignment(piece.shard);
+  if (assignment.primary.node != client.node.get_self())
+    co_return co_await client.shards.call(piece.shard, request, scope);
+  Transfer transfer;
+  transfer.peer = assignment.backup.node;
+  transfer.direction = TransferDirection::kWrite;
+  transfer.byte_count = piece.end - piece.begin;
+  client.transfers->begin_transfer(transfer);
+  Result<WriteData::Reply> reply = co_await client.shards.call(piece.shard, request, scope);
+  client.transfers->end_transfer(transfer, reply.is_ok());
+  co_return reply;
+}
+
 /// Sends `request`, whose range is `piece`. `scope` has its payload.
 Task<Status> send_write(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
                         WriteData& request, RequestScope scope) {
@@ -49,7 +67,7 @@ Task<Status> send_write(Client& client, FileState& file, WriteProgress progress,
       piece.begin < client.node.layout.chunk_size && !piece.is_in_local_range;
   request.progress = is_beside_inode ? std::optional(progress) : std::nullopt;
   request.announcement = is_beside_inode ? make_announcement(file) : std::nullopt;
-  Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
+  Result<WriteData::Reply> reply = co_await call_and_monitor(client, piece, request, scope);
   file.activity->record_change({piece.begin, piece.end});
   if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_write_forgotten")) {
     client.node.executor.spawn(
