@@ -144,6 +144,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A log or lock file is partial if a signal ends one of its holders](bugs/staging-pool-log-is-partial.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [The merge of a large report cannot be cancelled](bugs/staging-report-merge-cannot-be-cancelled.md)
+- [A stage-out in place replaces a log that a driver program or another host writes](bugs/staging-stage-out-replaces-relayed-log.md)
 - [A write through an input symlink that leaves the staged tree changes the archive's file](bugs/staging-symlink-changes-archive.md)
 
 ## Fixed bugs
@@ -257,6 +258,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A marker is committed without the open part of a paused node](bugs/checkpoint-paused-writer-part-is-left-out.md)
 - [After a termination signal, a resumed job succeeds without a closed result that was open again](bugs/checkpoint-preemption-hides-withheld-result.md)
 - [The previous commit takes the space that results need](bugs/checkpoint-previous-commit-displaces-results.md)
+- [A command's publication made a restart restore a single result as a directory](bugs/checkpoint-publication-turns-file-into-directory.md)
 - [A published and removed single-file stage-out was restored](bugs/checkpoint-published-single-file-returns.md)
 - [A read-only result directory made every restart and recovery fail](bugs/checkpoint-read-only-directory-blocks-restart.md)
 - [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
@@ -791,6 +793,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`sha256sum -c` passed after exit code 122 or 123](bugs/staging-checksum-list-hides-failures.md)
 - [A job's checksum list lacked what COMMAND had staged out and removed](bugs/staging-checksum-list-lacks-command-result.md)
 - [An archive error that only `close` reports was ignored](bugs/staging-close-error-is-ignored.md)
+- [`mayfly stage-out` replaced the job's log](bugs/staging-command-replaces-job-log.md)
 - [A local mount that the archive covers on other nodes was taken for the archive](bugs/staging-covered-mount-is-taken-for-archive.md)
 - [After a daemon's crash, write-protected archive directories stayed writable](bugs/staging-crash-leaves-directory-writable.md)
 - [`recover` brings back deleted files that a dead node had saved](bugs/staging-dead-node-keeps-deleted-files.md)
@@ -845,6 +848,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One node's read-only archive mount cost its share of the results](bugs/staging-read-only-archive-on-one-node.md)
 - [Recovery deleted the committed checkpoint through a symlink](bugs/staging-recovery-deletes-through-symlink.md)
 - [A recovery kept the mode and mtime of an older file with equal contents](bugs/staging-recovery-keeps-old-mode.md)
+- [A restart or recovery replaced the job's log with a precopy](bugs/staging-recovery-replaces-job-log.md)
 - [A recovery publishes removed directories of a dead node](bugs/staging-recovery-restores-removed-directories.md)
 - [`recover --replace` put a stale precopy over the version that the final stage-out had published](bugs/staging-recovery-reverts-published-result.md)
 - [A staging command that failed early left the previous night's report](bugs/staging-refused-command-keeps-old-report.md)
@@ -876,6 +880,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
 - [A stage-out in place replaced the job's own log](bugs/staging-stage-out-replaces-job-log.md)
+- [A stage-out in place replaced a log that `tee` or the batch script wrote](bugs/staging-stage-out-replaces-piped-log.md)
 - [Stage-out changed the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 - [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)
 - [The survivor of two nodes could not read input that had not arrived](bugs/staging-survivor-cannot-read-input.md)

@@ -8,6 +8,7 @@
 #include "cli/commands/arguments.h"
 #include "cli/commands/checkpoint_command.h"
 #include "cli/commands/doctor.h"
+#include "cli/commands/log_files.h"
 #include "cli/commands/preload.h"
 #include "cli/commands/s3_environment.h"
 #include "cli/commands/staging_commands.h"
@@ -53,7 +54,10 @@ Status print_s3_environment(const Arguments& arguments) {
 Status recover_directory(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string path, make_absolute_path(arguments.recovered_directory));
   RETURN_IF_ERROR(check_report_paths({arguments.recovery.report_path}));
-  return recover_archive_directory(get_posix_archive(), path, arguments.recovery);
+  RecoveryOptions options = arguments.recovery;
+  options.reserved_paths = list_log_files();
+  if (!options.report_path.empty()) options.reserved_paths.push_back(options.report_path);
+  return recover_archive_directory(get_posix_archive(), path, options);
 }
 
 int run_subcommand(const Arguments& arguments) {

@@ -98,6 +98,14 @@ std::vector<pid_t> list_processes() {
   return pids;
 }
 
+pid_t read_parent_process_id(pid_t pid) {
+  constexpr std::string_view kLabel = "\nPPid:";
+  const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
+  const size_t start = text ? text->find(kLabel) : std::string::npos;
+  if (start == std::string::npos) return 0;
+  return static_cast<pid_t>(std::strtol(text->c_str() + start + kLabel.size(), nullptr, 10));
+}
+
 std::vector<pid_t> find_child_processes(pid_t parent, std::string_view name_prefix) {
   std::vector<pid_t> pids = list_processes();
   std::erase_if(pids, [&](pid_t pid) {

@@ -14,6 +14,9 @@ namespace mayfly {
 
 std::vector<pid_t> list_processes();
 
+/// Returns 0 if `pid` has no parent in this PID namespace, or has been reaped.
+pid_t read_parent_process_id(pid_t pid);
+
 /// Returns the children of `parent` whose process names begin with `name_prefix`.
 std::vector<pid_t> find_child_processes(pid_t parent, std::string_view name_prefix = {});
 

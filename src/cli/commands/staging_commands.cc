@@ -6,6 +6,7 @@
 #include <climits>
 #include <set>
 
+#include "cli/commands/log_files.h"
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
 #include "staging/archive/path_aliases.h"
@@ -139,24 +140,29 @@ std::vector<std::string> list_store_mounts(const StoreAccess& store) {
   return {mounts.begin(), mounts.end()};
 }
 
-void reserve_report_paths(Transfer& transfer, const Arguments& arguments) {
-  const ReportPaths& paths = arguments.staging.report_paths;
-  reserve_report_path(transfer, paths.report);
-  reserve_report_path(transfer, paths.checksum_list);
-  for (const std::string& path : arguments.summary_paths) reserve_report_path(transfer, path);
-  if (arguments.subcommand == Subcommand::kRun && !paths.report.empty()) {
-    reserve_report_path(transfer, paths.report + ".carried");
-    reserve_report_path(transfer, paths.report + ".carried-index");
+std::vector<std::string> list_report_paths(const Arguments& arguments) {
+  const ReportPaths& reports = arguments.staging.report_paths;
+  std::vector<std::string> paths = arguments.summary_paths;
+  paths.insert(paths.end(), {reports.report, reports.checksum_list});
+  if (arguments.subcommand == Subcommand::kRun && !reports.report.empty())
+    paths.insert(paths.end(), {reports.report + ".carried", reports.report + ".carried-index"});
+  std::erase(paths, "");
+  for (std::string& path : paths) {
+    if (Result<std::string> absolute_path = make_absolute_path(path))
+      path = *std::move(absolute_path);
   }
-  if (arguments.subcommand != Subcommand::kRun || transfer.is_checkpoint) return;
-  // Slurm puts the job's log into the directory of submission, where it would be a changing input.
-  // After a stage-out had replaced it, the job's output would go to an unlinked file.
-  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
-    const std::string link = fmt::format("/proc/self/fd/{}", stream);
-    std::error_code error;
-    if (std::filesystem::is_regular_file(link, error))
-      reserve_report_path(transfer, std::filesystem::read_symlink(link, error));
-  }
+  return paths;
+}
+
+// Slurm puts the job's log into the directory of submission, where it would be a changing input.
+// After a stage-out had replaced it, the job's output would go to an unlinked file.
+std::vector<std::string> list_reserved_paths(const Arguments& arguments, const StoreAccess& store) {
+  std::vector<std::string> paths = list_log_files();
+  // Examining such a log would block on a paused node.
+  for (const std::string& mount : list_store_mounts(store))
+    std::erase_if(paths, [&](const std::string& path) { return is_path_within(path, mount); });
+  std::ranges::copy(list_report_paths(arguments), std::back_inserter(paths));
+  return paths;
 }
 
 Status run_staging_command(const Arguments& arguments) {
@@ -171,14 +177,15 @@ Status run_staging_command(const Arguments& arguments) {
   const DaemonConnector connector = make_daemon_connector(store);
   options.is_interrupted = [&] { return signals.is_pending(); };
   options.prepare_transfer = [&](Transfer& transfer) -> Status {
-    reserve_report_paths(transfer, arguments);
+    reserve_report_paths(transfer, list_reserved_paths(arguments, store));
     transfer.store_mounts = list_store_mounts(store);
     const std::string& directory = transfer.archive_directory;
     ASSIGN_OR_RETURN(const MountSurvey survey, survey_store_nodes(store, directory, options));
     transfer.mount = survey.mount;
-    if (transfer.direction == Direction::kStageIn || options.is_dry_run) return {};
     OverlappedStageIn stage_in(connector, {}, options);
     ASSIGN_OR_RETURN(const StageOutPlan plan, stage_in.query_plan());
+    reserve_report_paths(transfer, plan.reserved_paths);
+    if (transfer.direction == Direction::kStageIn || options.is_dry_run) return {};
     staging::add_publication_scopes(transfer, plan);
     if (survey.mount && survey.mount->existing_directory != directory) return {};  // It is new.
     staging::inherit_result_protection(transfer, plan);

@@ -222,13 +222,14 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
 Status JobStaging::check_paths() {
   RETURN_IF_ERROR(check_transfer_paths(store_, arguments_.transfers));
   RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
+  plan_.reserved_paths = list_reserved_paths(arguments_, store_);
   for (Transfer& transfer : plan_.transfers) {
     ASSIGN_OR_RETURN(transfer.mount, inspect_destination(transfer.archive_directory));
     transfer.store_mounts = list_store_mounts(store_);
     // This process decides what is restored, even if its host is no node.
     if (transfer.is_checkpoint && transfer.mount)
       RETURN_IF_ERROR(MountChecker().check_mount(*transfer.mount));
-    reserve_report_paths(transfer, arguments_);
+    reserve_paths(transfer);
   }
   StageOutPolicy& policy = plan_.policy;
   policy.report_mount = find_report_mount();
@@ -238,6 +239,12 @@ Status JobStaging::check_paths() {
   if (store_.get_local_nodes().empty()) return {};
   ASSIGN_OR_RETURN(policy.fallback_mount, inspect_destination(policy.fallback_directory));
   return {};
+}
+
+/// A log in a checkpoint directory may be a part of the program's state.
+void JobStaging::reserve_paths(Transfer& transfer) const {
+  reserve_report_paths(
+      transfer, transfer.is_checkpoint ? list_report_paths(arguments_) : plan_.reserved_paths);
 }
 
 /// A report elsewhere may be on a local disk, and then goes to that of the node that writes it.
@@ -290,7 +297,7 @@ Status JobStaging::stage_in() {
 Result<std::vector<FileRecord>> JobStaging::list_input_files(Transfer stage_in,
                                                              const std::string& directory) const {
   const StagingClientOptions options = make_client_options();
-  reserve_report_paths(stage_in, arguments_);
+  reserve_paths(stage_in);
   ASSIGN_OR_RETURN(const MountSurvey survey,
                    survey_store_nodes(store_, stage_in.archive_directory, options));
   stage_in.mount = survey.mount;
@@ -350,6 +357,7 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() {
   // Slurm starts a requeued job only after its earlier processes have ended, or their node has.
   if (std::getenv("SLURM_RESTART_COUNT") != nullptr)
     options.requeued_job_id = plan_.scheduler_job_id;
+  options.reserved_paths = plan_.reserved_paths;
   options.allowed_unclosed = arguments_.allowed_unclosed;
   options.restored_directories = list_checkpoint_destinations(plan_);
   std::vector<Transfer> restores;
@@ -375,7 +383,7 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() {
                                               restore.archive_directory))
         continue;
       ASSIGN_OR_RETURN(const std::vector<std::string> reports, list_earlier_reports(path));
-      for (const std::string& report : reports) reserve_report_path(restore, report);
+      reserve_report_paths(restore, reports);
     }
   }
   return restores;
@@ -405,7 +413,7 @@ Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   staging::assign_job_input_layouts(transfers, plan_.transfers);
   Status mount_status;
   for (Transfer& transfer : transfers) {
-    reserve_report_paths(transfer, arguments_);
+    reserve_paths(transfer);
     ASSIGN_OR_RETURN(const MountSurvey survey,
                      survey_store_nodes(store_, transfer.archive_directory, options));
     transfer.mount = survey.mount;

@@ -49,7 +49,8 @@ class StageOutLines {
   Status visit_lines(absl::FunctionRef<Status(const ReportLine&)> visit) {
     Status status;
     RETURN_IF_ERROR(read_result_list(control_directory_, [&](const ReportLine& line) {
-      if (status && is_own_line(line)) status = visit(line);
+      if (status && is_own_line(line) && (!is_single_file_ || has_own_name(line)))
+        status = visit(line);
     }));
     return status;
   }
@@ -59,21 +60,30 @@ class StageOutLines {
   Result<std::string> find_store_directory(Archive& archive,
                                            absl::FunctionRef<void(const ReportLine&)> visit) {
     const std::string& path = stage_out_.store_path;
-    bool has_own_name = false;
-    bool has_other_name = false;
+    // The first of each pair is for the lines with this store path. The others may be foreign.
+    std::array<bool, 2> has_line = {};
+    std::array<bool, 2> has_other_name = {};
     RETURN_IF_ERROR(visit_lines([&](const ReportLine& line) {
       visit(line);
-      const std::string name = find_unpublished_path(line.record.path).value_or(line.record.path);
-      (name == get_last_component(path) ? has_own_name : has_other_name) = true;
+      const size_t index = line.store_path == path ? 0 : 1;
+      has_line[index] = true;
+      has_other_name[index] |= !has_own_name(line);
       return Status();
     }));
-    if (!has_own_name || has_other_name) return path;
+    const size_t index = has_line[0] ? 0 : 1;
+    if (!has_line[index] || has_other_name[index]) return path;
     ASSIGN_OR_RETURN(const auto note,
                      find_entry(archive, get_directory_note_path(control_directory_, stage_out_)));
+    is_single_file_ = !note;
     return note ? path : get_parent_path(path);
   }
 
  private:
+  bool has_own_name(const ReportLine& line) const {
+    return find_unpublished_path(line.record.path).value_or(line.record.path) ==
+           get_last_component(stage_out_.store_path);
+  }
+
   /// Several stage-outs may share an archive directory, and a store path may differ between
   /// attempts.
   bool is_own_line(const ReportLine& line) {
@@ -94,6 +104,7 @@ class StageOutLines {
   const StageOutPlan& plan_;
   const Transfer& stage_out_;
   const std::string control_directory_;
+  bool is_single_file_ = false;
   /// By the archive directory and the store path of a line.
   std::map<std::pair<std::string, std::string>, bool> own_sources_;
 };

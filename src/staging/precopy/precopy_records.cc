@@ -43,6 +43,9 @@ Status parse_record(const Json& object, TakeoverRecord& record) {
   return read_integer_set(object, "writers", record.writer_ids);
 }
 
+/// `parse_object` would drop an array.
+std::string make_reserved_key(size_t index) { return fmt::format("reserved_{}", index); }
+
 Status parse_record(const Json& object, JobRecord& record) {
   ASSIGN_OR_RETURN(record.archive_directory, get_path(object, "archive"));
   if (record.archive_directory == ".") record.archive_directory.clear();
@@ -51,6 +54,10 @@ Status parse_record(const Json& object, JobRecord& record) {
   }
   if (object.contains("store")) {
     ASSIGN_OR_RETURN(record.store_path, get_path(object, "store"));
+  }
+  for (size_t index = 0; object.contains(make_reserved_key(index)); ++index) {
+    ASSIGN_OR_RETURN(record.reserved_paths.emplace_back(),
+                     get_path(object, make_reserved_key(index)));
   }
   return read_integer(object, "start_time_ns", record.start_time_ns);
 }
@@ -196,6 +203,8 @@ std::string format_record(const JobRecord& record) {
   set_relative_path(object, "archive", record.archive_directory);
   if (!record.report_path.empty()) set_path(object, "report", record.report_path);
   if (!record.store_path.empty()) set_path(object, "store", record.store_path);
+  for (size_t index = 0; index < record.reserved_paths.size(); ++index)
+    set_path(object, make_reserved_key(index), record.reserved_paths[index]);
   object["start_time_ns"] = record.start_time_ns;
   return finish_line(object);
 }

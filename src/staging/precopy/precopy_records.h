@@ -32,6 +32,7 @@ struct JobRecord {
   std::string report_path;    ///< Absolute, or empty.
   int64_t start_time_ns = 0;  ///< Exceeds those of the precopy directories that existed beside it.
   std::string store_path;     ///< Set if the job has a checkpoint.
+  std::vector<std::string> reserved_paths;  ///< See `Transfer`.
 };
 
 /// A directory that may hold precopies. Of two records, that with the higher `pass` counts.

@@ -21,6 +21,7 @@
 #include "staging/precopy/removal_records.h"
 #include "staging/precopy/replaced_results.h"
 #include "staging/precopy/retained_precopies.h"
+#include "staging/report/job_report.h"
 #include "staging/transfer/paths.h"
 #include "staging/transfer/progress.h"
 #include "staging/transfer/verified_copy.h"
@@ -125,6 +126,7 @@ class PrecopyRecovery {
     }
     RETURN_IF_ERROR(publish_directories());
     RETURN_IF_ERROR(register_directories());
+    withhold_reserved_paths(job);
     const std::vector<Candidate> candidates = sort_candidates();
     std::vector<std::span<const Candidate>> groups;
     for (auto begin = candidates.begin(), end = begin; begin != candidates.end(); begin = end) {
@@ -196,6 +198,26 @@ class PrecopyRecovery {
   }
 
   uint64_t hash_path(const std::string& path) const { return hash_name(get_resolved_path(path)); }
+
+  /// Makes the precopies partial that would replace a report or log of `job` or of the caller.
+  void withhold_reserved_paths(const JobRecord& job) {
+    Transfer stage_out{.direction = Direction::kStageOut,
+                       .archive_directory = archive_directory_,
+                       .reserved_paths = job.reserved_paths};
+    reserve_report_paths(stage_out, options_.reserved_paths);
+    for (const std::string& relative_path : stage_out.reserved_paths) {
+      const std::string path = join_path(archive_directory_, relative_path);
+      for (PrecopyRecord& record :
+           std::ranges::equal_range(records_, get_last_component(path), {}, &PrecopyRecord::name)) {
+        const auto location = locations_.find(record.location);
+        if (location == locations_.end() ||
+            join_path(location->second.final_path, record.name) != path)
+          continue;
+        record.is_unconfirmed = true;
+        reserved_records_.insert(&record);
+      }
+    }
+  }
 
   /// Records the final directories, and the checkpoints among them, for `check_collision`.
   Status register_directories() {
@@ -707,6 +729,8 @@ class PrecopyRecovery {
 
   /// Returns why an earlier version gets the name of `candidate`, or "".
   std::string_view find_withholding_cause(const Candidate& candidate) const {
+    if (reserved_records_.contains(candidate.record))
+      return "a report or log of the job has its path";
     if (candidate.record->is_open) return "the file was still open or mapped";
     if (candidate.record->is_unconfirmed && !is_bug_planted("recovery_publishes_partial_files"))
       return "the file is partial: its writer died, or it lacks an earlier attempt's bytes";
@@ -791,7 +815,7 @@ class PrecopyRecovery {
                                     record.keeps_replaced_file &&
                                     record.replaced_file == get_identity(*existing);
     bool has_equal_contents = false;
-    if (existing && !must_keep_existing &&
+    if (existing && !must_keep_existing && !reserved_records_.contains(&record) &&
         (!precopy_path.empty() ||
          existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
       const Result<bool> is_equal = has_contents(path, *existing, record);
@@ -937,6 +961,7 @@ class PrecopyRecovery {
   std::string store_path_;                     ///< See `JobRecord`.
   std::vector<ControlLink> checkpoint_links_;  ///< Empty without `store_path_`.
   std::vector<PrecopyRecord> records_;
+  std::set<const PrecopyRecord*> reserved_records_;  ///< See `withhold_reserved_paths`.
   std::vector<TakeoverRecord> takeovers_;
   std::set<uint64_t> retired_ids_;  ///< The job has closed, renamed or removed their files since.
   std::vector<ModeRecord> original_modes_;      ///< Those that earlier recoveries have changed.

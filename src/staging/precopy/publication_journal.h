@@ -17,6 +17,9 @@ struct Publication {
   FileRecord record;  ///< Its path is absolute, except in a journal.
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  /// In a journal: the store path of its stage-out, if that would copy the file to the same path.
+  /// Only the journals of such stage-outs then have the record.
+  std::string store_path;
 };
 
 /// Sets the `publication_scopes` of a command's stage-out `transfer`, and makes it compute the

@@ -300,27 +300,23 @@ class Recovery {
 
   /// Stage-outs that share a report path get one report.
   Status add_to_report(const std::string& path, const std::string& archive_directory,
-                       const std::vector<FileRecord>& records) {
+                       const std::vector<ReportLine>& lines) {
     const auto [found, is_new] = reports_.try_emplace(path, ReportPaths{path});
     ReportWriter& writer = found->second;
     if (is_new) RETURN_IF_ERROR(set_earlier_report_aside({path}));
     writer.begin_transfer(archive_directory);
     writer.add_event(make_unfinished_job_line("", "its precopies were recovered").record);
-    for (const FileRecord& record : records) writer.add_event(record);
+    for (const ReportLine& line : lines) writer.add_event(line.record);
     return writer.write_report([](const ReportLine&) {});
   }
 
-  /// The `records` from `recovered_count` on are publications, which may be another stage-out's.
   Status update_result_lists(const AbandonedStageOut& stage_out,
-                             const std::vector<FileRecord>& records, size_t recovered_count) {
+                             const std::vector<ReportLine>& lines) {
     ASSIGN_OR_RETURN(const auto links, read_control_links(archive_, stage_out.directory));
     for (const ControlLink& link : links) {
       if (!link.found_target) continue;
       const Status status = update_result_list(*link.found_target, [&](const LineHandler& on_line) {
-        for (size_t index = 0; index < records.size(); ++index) {
-          on_line({stage_out.get_archive_directory(), records[index], "",
-                   index < recovered_count ? stage_out.job.store_path : ""});
-        }
+        for (const ReportLine& line : lines) on_line(line);
         return Status();
       });
       // A full archive must not prevent the publication, which needs no space.
@@ -330,26 +326,28 @@ class Recovery {
     return {};
   }
 
-  /// Returns `records`, and those of the files that the job's commands have published.
-  Result<std::vector<FileRecord>> add_publications(const AbandonedStageOut& stage_out,
+  /// Returns the lines of `records`, and of the files that the job's commands have published.
+  Result<std::vector<ReportLine>> add_publications(const AbandonedStageOut& stage_out,
                                                    const std::vector<FileRecord>& records) const {
     const std::string archive_directory = stage_out.get_archive_directory();
     const auto read_records = [&](const LineHandler& on_line) {
-      for (const FileRecord& record : records) on_line({archive_directory, record});
+      for (const FileRecord& record : records)
+        on_line({archive_directory, record, "", stage_out.job.store_path});
       return Status();
     };
-    std::vector<FileRecord> all_records = records;
-    RETURN_IF_ERROR(
-        read_published_lines(archive_, {{stage_out.directory, archive_directory}}, read_records,
-                             [&](const ReportLine& line) { all_records.push_back(line.record); }));
-    return all_records;
+    std::vector<ReportLine> lines;
+    const auto add_line = [&](const ReportLine& line) { lines.push_back(line); };
+    RETURN_IF_ERROR(read_records(add_line));
+    RETURN_IF_ERROR(read_published_lines(archive_, {{stage_out.directory, archive_directory}},
+                                         read_records, add_line));
+    return lines;
   }
 
   Status write_report(const AbandonedStageOut& stage_out,
                       const std::vector<FileRecord>& recovered_records) {
-    ASSIGN_OR_RETURN(const auto records, add_publications(stage_out, recovered_records));
+    ASSIGN_OR_RETURN(const auto lines, add_publications(stage_out, recovered_records));
     const std::string archive_directory = stage_out.get_archive_directory();
-    if (records.empty() && options_.report_path.empty()) {
+    if (lines.empty() && options_.report_path.empty()) {
       print_line(fmt::format("the job had saved no file that can be published in {:?}",
                              archive_directory));
       return {};
@@ -358,20 +356,21 @@ class Recovery {
     const std::string path = has_report ? choose_report_path(stage_out) : "";
     uint64_t file_count = 0;
     uint64_t byte_count = 0;
-    for (const FileRecord& record : records) {
-      if (record.error) print_line(describe_failure({archive_directory, record}));
-      if (!record.warning.empty()) print_line(describe_warning({archive_directory, record}));
+    for (const ReportLine& line : lines) {
+      const FileRecord& record = line.record;
+      if (record.error) print_line(describe_failure(line));
+      if (!record.warning.empty()) print_line(describe_warning(line));
       if (find_unpublished_path(record.path)) continue;
       file_count += record.error ? 0 : 1;
       byte_count += record.size;
     }
-    RETURN_IF_ERROR(add_to_report(path, archive_directory, records));
-    RETURN_IF_ERROR(update_result_lists(stage_out, records, recovered_records.size()));
+    RETURN_IF_ERROR(add_to_report(path, archive_directory, lines));
+    RETURN_IF_ERROR(update_result_lists(stage_out, lines));
     // The job's restart looks for these lines only beside its own report.
     if (const std::string& job_path = stage_out.job.report_path;
         path == options_.report_path && path != job_path && has_carried_lines(job_path)) {
       RETURN_IF_ERROR(
-          add_to_report(make_report_path(stage_out, job_path), archive_directory, records));
+          add_to_report(make_report_path(stage_out, job_path), archive_directory, lines));
     }
     print_line(fmt::format("{:?} has {}, {}, of an unfinished job{}", archive_directory,
                            format_count(file_count, "file"),

@@ -30,6 +30,8 @@ struct RecoveryOptions {
   /// The archive directories to which the restarted job stages out what it restores from the
   /// checkpoint. A precopy below them is set aside if a file or directory is in its way.
   std::vector<std::string> restored_directories;
+  /// The reports and logs of the caller. A precopy with such a path is withheld.
+  std::vector<std::string> reserved_paths;
   PathFilter allowed_unclosed;                ///< See `Transfer`.
   std::optional<KeptCommit> selected_commit;  ///< It replaces the checkpoint's last commit.
   size_t thread_count = 32;                   ///< They mostly wait for the archive.

@@ -383,7 +383,7 @@ Task<Status> ResultDrain::create_precopy_directory() {
   const JobRecord record{strip_directory(transfer_.archive_directory, get_parent_path(directory)),
                          context_.plan.report_paths.report,
                          context_.environment.executor.get_wall_time_ns(),
-                         has_checkpoints() ? transfer_.store_path : ""};
+                         has_checkpoints() ? transfer_.store_path : "", transfer_.reserved_paths};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
     RETURN_IF_ERROR(write_job_files(archive, directory, record));
     ASSIGN_OR_RETURN(const JobRecord job, read_job_record(archive, directory));

@@ -92,6 +92,10 @@ void reserve_report_path(Transfer& transfer, const std::string& report_path) {
   }
 }
 
+void reserve_report_paths(Transfer& transfer, const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) reserve_report_path(transfer, path);
+}
+
 void ReportQuality::add_record(const FileRecord& record) {
   is_complete = is_complete && !record.error;
   verified_count += record.error ? 0 : 1;

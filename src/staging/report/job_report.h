@@ -20,6 +20,7 @@ void write_unfinished_report(const ReportPaths& paths, const std::string& archiv
 /// Keeps `transfer` away from the file `report_path`, which the job writes itself: a stage-in
 /// leaves it out, and a stage-out fails a result that the report would replace.
 void reserve_report_path(Transfer& transfer, const std::string& report_path);
+void reserve_report_paths(Transfer& transfer, const std::vector<std::string>& paths);
 
 /// Orders two reports of one job. A greater value is the better report.
 struct ReportQuality {

@@ -49,7 +49,8 @@ void resolve_results_of(Transfer& stage_out, const std::vector<ReportLine>& line
     const std::string copy_path = get_file_path(line);
     if (stage_out.filter.excludes_file(*path) || published_paths.contains(*path)) {
       std::ignore = dismiss_withheld_result(get_posix_archive(), stage_out, *path, copy_path);
-    } else if (!stage_out.allows_unclosed(*path) || is_unsaved_result(line)) {
+    } else if (!stage_out.allows_unclosed(*path) || is_unsaved_result(line) ||
+               std::ranges::count(stage_out.reserved_paths, *path) != 0) {
       directories.insert(copy_path.substr(0, copy_path.size() - path->size() - 1));
     } else if (const auto published = publish_withheld_result(stage_out, *path, line)) {
       published_lines.push_back(*published);

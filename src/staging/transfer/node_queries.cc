@@ -91,7 +91,8 @@ Task<Result<StageOutPlan>> NodeQueries::query_plan() const {
     CO_ASSIGN_OR_RETURN(const StageOutPlan plan,
                         co_await environment_.endpoint.call(node, GetHeldPlan{}, options));
     // A holder may lack the latest plan.
-    if (!plan.import_directories.empty() || !plan.transfers.empty()) co_return plan;
+    if (!plan.import_directories.empty() || !plan.transfers.empty() || !plan.reserved_paths.empty())
+      co_return plan;
   }
   co_return StageOutPlan();
 }

@@ -41,6 +41,7 @@ struct PublicationScope {
   std::string directory;          ///< Spelled like the archive directory of the recording transfer.
   std::string relative_path;      ///< Of `directory`, within the job's archive directory.
   std::string precopy_directory;  ///< Of the job's stage-out.
+  std::string store_path;         ///< Of the job's stage-out.
 };
 
 /// A request to copy the contents of one directory into another, which is created if necessary.
@@ -76,8 +77,8 @@ struct Transfer {
   std::string result_directory;
   /// Of the stage-outs in the plan of a resumed job. See staging/precopy/removal_records.h.
   std::string removal_directory;
-  /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
-  /// fails the files that have them.
+  /// The paths, relative to `archive_directory`, of the job's reports and logs. A stage-out fails
+  /// the files that have them.
   std::vector<std::string> reserved_paths;
   /// A stage-out fails the files whose names exist, because an import may still need those.
   bool keeps_existing_files = false;
@@ -127,6 +128,8 @@ struct StageOutPlan {
   std::string scheduler_job_id;                 ///< See `LockOwner`.
   uint32_t scheduler_restart_count = 0;         ///< How often that job has been requeued.
   std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.
+  /// The absolute paths of the reports and logs of `mayfly run`, for COMMAND's own transfers.
+  std::vector<std::string> reserved_paths;
 };
 
 }  // namespace mayfly

@@ -195,15 +195,45 @@ def test_result_of_a_command_is_restored_only_in_its_own_directory(run_attempt, 
     assert run_attempt("echo slices/* masks/*", 0, paths) == ["slices/slice", "masks/mask"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a command's publication does not record its store path")
 def test_publication_after_the_commit_is_not_restored_in_another_directory(run_attempt, project):
     paths = ["/slices", "/masks"]
-    with require_success():
-        run_attempt(f"""mkdir slices masks; touch slices/first masks/mask; commit
-            touch slices/late; {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2
-            rm slices/late""", 1, paths)
+    run_attempt(f"""mkdir slices masks; touch slices/first masks/mask; commit
+        touch slices/late; {BIN_DIRECTORY}/mayfly stage-out /slices {project}/results >&2
+        rm slices/late""", 1, paths)
     assert run_attempt("ls masks", 0, paths) == ["mask"]
+
+
+@ENDINGS
+@pytest.mark.parametrize("paths", [["/table", "/slices"], ["/slices", "/table"]])
+@pytest.mark.parametrize("source", ["slices", "scratch"])
+def test_publication_does_not_turn_a_single_file_into_a_directory(run_attempt, project, ending,
+                                                                  paths, source):
+    run_attempt(f"""mkdir slices scratch; echo 1 > table; touch slices/a; commit
+        touch {source}/b; {BIN_DIRECTORY}/mayfly stage-out /{source} {project}/results >&2
+        rm {source}/b""", ending, paths)
+    assert run_attempt("cat table; ls . slices", 0, paths) == [
+        "1", ".:", "slices", "state", "table", "slices:", "a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a publication from a third store path belongs to every stage-out")
+def test_publication_from_a_third_directory_is_restored_at_most_once(run_attempt, project):
+    paths = ["/slices", "/masks"]
+    with require_success():
+        run_attempt(f"""mkdir slices masks scratch; touch slices/a masks/b scratch/c; commit
+            {BIN_DIRECTORY}/mayfly stage-out /scratch {project}/results >&2""", 1, paths)
+        names = run_attempt("ls slices masks", 0, paths)
+    assert names.count("c") <= 1
+
+
+@ENDINGS
+def test_published_single_file_is_restored_beside_a_directory(run_attempt, project, ending):
+    paths = ["/table", "/slices"]
+    run_attempt(f"""mkdir slices; touch slices/a; commit; echo 1 > table; touch slices/b
+        for path in /slices /table; do
+          {BIN_DIRECTORY}/mayfly stage-out $path {project}/results >&2
+        done; rm slices/b""", ending, paths)
+    assert run_attempt("cat table; ls slices", 0, paths) == ["1", "a", "b"]
 
 
 @pytest.mark.parametrize("keeps_original", [True, False])

@@ -1,0 +1,74 @@
+#include "cli/commands/log_files.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include <fmt/format.h>
+
+#include "daemon/processes.h"
+
+namespace mayfly {
+namespace {
+
+/// Returns an empty string if the descriptor is closed or /proc hides it.
+std::string read_descriptor_target(pid_t process, int descriptor) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", process, descriptor), error);
+}
+
+std::set<std::string> list_write_only_targets(pid_t process) {
+  std::set<std::string> targets;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process), error), end;
+       entry != end; entry.increment(error)) {
+    // The mode of the link is the access mode of the descriptor.
+    struct stat status = {};
+    if (::lstat(entry->path().c_str(), &status) == 0 &&
+        (status.st_mode & (S_IRUSR | S_IWUSR)) == S_IWUSR)
+      targets.insert(std::filesystem::read_symlink(entry->path(), error));
+  }
+  return targets;
+}
+
+bool is_pipe(const std::string& target) { return target.starts_with("pipe:"); }
+
+/// Adds what the programs write whose standard input is a pipe in `targets`, transitively.
+void add_pipeline_outputs(std::set<std::string>& targets) {
+  std::multimap<std::string, pid_t> readers;
+  for (const pid_t process : list_processes())
+    readers.emplace(read_descriptor_target(process, STDIN_FILENO), process);
+  // The shell passes its own descriptors to every program of a pipeline.
+  const std::set<std::string> inherited_targets = list_write_only_targets(::getpid());
+  std::vector<std::string> pending(targets.begin(), targets.end());
+  while (!pending.empty()) {
+    const std::string input = std::move(pending.back());
+    pending.pop_back();
+    if (!is_pipe(input)) continue;
+    for (auto [reader, end] = readers.equal_range(input); reader != end; ++reader) {
+      for (const std::string& target : list_write_only_targets(reader->second)) {
+        if (!inherited_targets.contains(target) && targets.insert(target).second)
+          pending.push_back(target);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> list_log_files() {
+  std::set<std::string> targets;
+  for (pid_t process = ::getpid(); process > 0; process = read_parent_process_id(process)) {
+    targets.insert(read_descriptor_target(process, STDOUT_FILENO));
+    targets.insert(read_descriptor_target(process, STDERR_FILENO));
+  }
+  if (std::ranges::any_of(targets, is_pipe)) add_pipeline_outputs(targets);
+  std::erase_if(targets, [](const std::string& target) { return !target.starts_with('/'); });
+  return {targets.begin(), targets.end()};
+}
+
+}  // namespace mayfly

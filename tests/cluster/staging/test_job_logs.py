@@ -1,0 +1,125 @@
+"""No stage-out or recovery replaces a log that the job writes in the archive."""
+
+import pytest
+
+from support.expected_failures import require_success
+from support.precopies import kill_job, wait_until_saved
+from support.system import BIN_DIRECTORY
+
+MAYFLY = BIN_DIRECTORY / "mayfly"
+WRITE_RESULTS = 'cd "$MAYFLY_ROOT"; mkdir -p r; echo result | tee r/job.log > r/table'
+# A program of a pipeline opens its file at any time, so the job waits for that.
+WAIT_FOR_LOG = 'until [ -e "$LOG" ]; do sleep 0.01; done'
+
+
+@pytest.fixture
+def log(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive/job.log"
+
+
+def wrap_in_shell(log, script):
+    """Returns a `command_prefix`. "$@" in `script` is the `mayfly` command."""
+    return ["env", f"LOG={log}", "bash", "-o", "pipefail", "-c", script, "bash"]
+
+
+@pytest.mark.parametrize("script", [
+    f'{{ {WAIT_FOR_LOG}; "$@"; }} | tee "$LOG"',
+    f'{{ {WAIT_FOR_LOG}; "$@"; }} 2>&1 | cat | cat > "$LOG"',
+    f'exec > >(tee "$LOG"); {WAIT_FOR_LOG}; "$@"',
+    'exec > "$LOG"; "$@" > /dev/null; echo output',
+], ids=["tee", "pipeline", "substitution", "batch_script"])
+def test_stage_out_in_place_keeps_an_indirect_log(store, log, script):
+    (log.parent / "input").write_text("input\n")
+    store.run_job(2, "--stage-in", log.parent, "/w", "--stage-out", "/w", log.parent, "--", "sh",
+                  "-c", 'cd "$MAYFLY_ROOT/w"; cp input copy; echo output',
+                  command_prefix=wrap_in_shell(log, script))
+    assert "output" in log.read_text().splitlines()
+    assert (log.parent / "copy").read_text() == "input\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the programs of a pipeline are known to relay the output")
+def test_stage_out_in_place_keeps_a_log_that_a_driver_writes(store, log):
+    with open(log, "w") as output, require_success():
+        output.write(store.run_job(2, "--stage-in", log.parent, "/w", "--stage-out", "/w",
+                                   log.parent, "--", "echo", "output").stdout)
+    assert log.read_text() == "output\n"
+
+
+def test_input_that_the_shell_has_open_is_no_log(store, log):
+    result = store.run_job(2, "--stage-in", log.parent, "/w", "--", "sh", "-c",
+                           'cat "$MAYFLY_ROOT/w/job.log"', command_prefix=wrap_in_shell(
+                               log, 'exec 3> "$LOG"; echo input >&3; "$@" | cat'))
+    assert result.stdout == "input\n"
+
+
+# The orphan has no ancestor with the log, like a task on another host.
+RUN_AS_ORPHAN = """run() {
+  (sh -c "sleep 0.2; $1; echo \\$? >&3" 3>&1 > /dev/null 2>&1 &) | grep -qx 0
+}; run"""
+LAUNCHERS = pytest.mark.parametrize("launcher", ["eval", RUN_AS_ORPHAN], ids=["child", "orphan"])
+
+
+@LAUNCHERS
+def test_stage_out_command_fails_a_file_with_the_path_of_the_log(store, log, launcher):
+    script = f"{WRITE_RESULTS}; {launcher} '{MAYFLY} stage-out /r {log.parent}'; echo code $?"
+    with open(log, "a") as output:
+        store.run_job(2, "--", "sh", "-c", script, stdout=output)
+    assert log.read_text() == "code 1\n"
+    assert (log.parent / "table").read_text() == "result\n"
+
+
+@LAUNCHERS
+def test_staging_commands_in_place_keep_the_log(store, log, launcher):
+    commands = f"{MAYFLY} stage-in {log.parent} /w && {MAYFLY} stage-out /w {log.parent}"
+    with open(log, "a") as output:
+        store.run_job(2, "--", "sh", "-c", f"{launcher} '{commands}'; echo code $?", stdout=output)
+    assert log.read_text() == "code 0\n"
+
+
+def kill_job_with_results(store, log, *options, is_logged):
+    script = f"{WRITE_RESULTS}; mkdir state; echo 1 > state/step; echo first; echo ready >&2"
+    with open(log, "a") as output:
+        job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/r", log.parent,
+                              *options, "--", "sh", "-c", script + "; sleep 300",
+                              **{"stdout": output} if is_logged else {})
+    while (line := job.stderr.readline()) != "ready\n":
+        assert line
+    wait_until_saved(log.parent, dict.fromkeys(["job.log", "table"], b"result\n"))
+    kill_job(store, job)
+
+
+def read_kept_results(log):
+    return {path.read_text() for path in log.parent.glob(".mayfly-partial/*/job.log")}
+
+
+@pytest.mark.parametrize("owner", ["job", "recovery"])
+def test_recovery_keeps_the_log(store, log, owner):
+    kill_job_with_results(store, log, is_logged=owner == "job")
+    inode = log.stat().st_ino
+    with open(log, "a") as output:
+        store.run_cli("recover", "--replace", log.parent,
+                      **{"stdout": output} if owner == "recovery" else {})
+    assert log.stat().st_ino == inode
+    assert read_kept_results(log) == {"result\n"}
+    assert (log.parent / "table").read_text() == "result\n"
+
+
+@pytest.mark.parametrize("options", [[], ["--allow-unclosed", "*.log"]], ids=["plain", "allowed"])
+def test_restart_keeps_the_log(store, log, tmp_path, options):
+    arguments = ["--checkpoint", "/state", tmp_path / "state", "--stage-out", "/r", log.parent,
+                 *options, "--", "sh", "-c"]
+    script = f"""{WRITE_RESULTS}; mkdir state; echo 1 > state/step; {MAYFLY} checkpoint >&2
+                 until [ -e {tmp_path}/state/step ]; do sleep 0.05; done
+                 echo first; echo ready >&2; sleep 300"""
+    with open(log, "a") as output:
+        job = store.spawn_cli("run", *store.get_options(2), *arguments, script, stdout=output)
+        while (line := job.stderr.readline()) != "ready\n":
+            assert line
+        kill_job(store, job)
+        result = store.run_job(2, *arguments, 'echo second; cat "$MAYFLY_ROOT/r/table"',
+                               stdout=output, expected_code=None)
+    assert log.read_text() == "first\nsecond\nresult\n"
+    assert result.returncode == 123 and "a report or log of the job has its path" in result.stderr
+    assert read_kept_results(log) == {"result\n"}
