@@ -524,6 +524,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Spilling small strided writes stopped daemons for seconds, and got them evicted](bugs/core-strided-writes-stall-spill.md)
 - [A healthy SSD hid the faults of another on the same node](bugs/core-striped-disk-hides-faulty-device.md)
 - [A node read as a sole survivor while its peer still changed files](bugs/core-survivor-beside-writable-peer.md)
+- [An orphan that a sole survivor had opened was freed](bugs/core-survivor-loses-opened-orphan.md)
 - [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
 - [The last node read zeros when its returning peer completed a truncate](bugs/core-survivor-reads-zeros-after-truncate.md)
 - [A read that ends on a sole survivor returns zeros for data that was truncated meanwhile](bugs/core-survivor-reads-zeros-of-truncated-file.md)
@@ -904,6 +905,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A test waited for ever for a daemon's thread to stop](bugs/tests-pause-waits-for-own-mount.md)
 - [A fixture started daemons under the preload library, which failed with ThreadSanitizer](bugs/tests-preloaded-daemons-under-tsan.md)
 - [Some seeds of `SeededCheckpointTest` miss its bound on the last generation](bugs/tests-seeded-checkpoint-misses-commit-rate.md)
+- [The simulator took the orphan of a silently dead closer for a leak](bugs/tests-simulator-misses-dead-closer.md)
 - [The full test run fails because its own steps starve each other](bugs/tests-starved-by-builds.md)
 
 ## Decisions and checks

@@ -44,10 +44,29 @@ bool has_link_operation(const History& history, FileId file) {
   });
 }
 
+/// Returns whether `observer` has the id of an imported file only from another sole survivor, whose
+/// copy may be the only one to show the import. An application would have to look the name up.
+bool misses_uncommitted_import(const History& history, const Operation& observer) {
+  if (observer.error != ESTALE || observer.is_on_entry()) return false;
+  bool is_imported = false;
+  bool is_seen_by_peer = false;
+  for (const Operation& source : history.operations) {
+    if (source.file != observer.file || !source.attributes) continue;
+    if (source.end.epoch == Epoch{}) {
+      is_imported = true;  // No node has executed the creation of an imported file.
+    } else if (source.end.tick < observer.end.tick) {
+      if (!source.end.is_sole_survivor || source.node == observer.node) return false;
+      is_seen_by_peer = true;
+    }
+  }
+  return is_imported && is_seen_by_peer;
+}
+
 /// When the last two members lose contact, each serves its own copies, and only one of them may
 /// have received a mutation that is still in flight.
 bool may_see_uncommitted_mutation(const History& history, const Operation& observer) {
   if (!observer.end.is_sole_survivor || observer.is_entry_mutation()) return false;
+  if (misses_uncommitted_import(history, observer)) return true;
   return std::ranges::any_of(history.operations, [&](const Operation& mutation) {
     const bool is_relevant = !observer.is_on_entry() || mutation.entry == observer.entry ||
                              mutation.new_entry == observer.entry;

@@ -118,6 +118,25 @@ TEST_F(NamespaceCheckTest, SoleSurvivorMaySeeAFailedCreateOnlyIfItsEvictionRever
   EXPECT_EQ(find_violation(), "");
 }
 
+TEST_F(NamespaceCheckTest, SoleSurvivorMayMissAnImportThatOnlyItsSeparatedPeerHasSeen) {
+  add_operation(make_success(kCreate, kA, {10}));
+  Operation& creation = history.operations.back();
+  add_operation(make_success(kLookUp, kA, {10}));
+  Operation& lookup = history.operations.back();
+  lookup.node = {1};
+  lookup.end.is_sole_survivor = true;
+  add_operation({.kind = kOpen, .error = ESTALE, .file = {10}});
+  history.operations.back().end.is_sole_survivor = true;
+  EXPECT_THAT(find_violation(), StartsWith("namespace"));
+  creation.end.epoch = {};
+  EXPECT_EQ(find_violation(), "");
+  lookup.end.is_sole_survivor = false;
+  EXPECT_THAT(find_violation(), StartsWith("namespace"));
+  lookup.end.is_sole_survivor = true;
+  lookup.node = history.operations.back().node;
+  EXPECT_THAT(find_violation(), StartsWith("namespace"));
+}
+
 TEST_F(NamespaceCheckTest, RejectsAReusedFileId) {
   add_operation(make_success(kCreate, kA));
   add_operation({.kind = kUnlink, .entry = kA});

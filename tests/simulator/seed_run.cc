@@ -244,7 +244,20 @@ class SeedRun {
     return {};
   }
 
-  /// Returns the nodes that a primary lists as a user or a writer of a file, or in a gap.
+  bool has_unclosed_handle(NodeId node, FileId file) const {
+    using enum checker::OperationKind;
+    int handle_count = 0;
+    for (const checker::Operation& operation : history_.operations) {
+      if (operation.node != node || operation.file != file) continue;
+      if (operation.kind == kOpen || operation.kind == kCreate)
+        handle_count += operation.has_succeeded() ? 1 : 0;
+      if (operation.kind == kClose && operation.has_ended()) --handle_count;
+    }
+    return handle_count > 0;
+  }
+
+  /// Returns the nodes that a primary lists as a user or a writer of a file, in a gap, or as the
+  /// closer of a file that they have not released.
   std::set<NodeId> list_nodes_with_open_files() const {
     const View& view = cluster_.get_latest_view();
     std::set<NodeId> nodes;
@@ -260,8 +273,13 @@ class SeedRun {
         return add_nodes(Decoder(value).read_value<Users>());
       });
       add_nodes(ReaderGrants::load_gap_users(store));
-      scan_prefix(store, "I", {}, [&](auto, std::string_view value) {
-        return add_nodes(Decoder(value).read_value<Inode>().writers);
+      scan_prefix(store, "I", {}, [&](std::string_view suffix, std::string_view value) {
+        const auto inode = Decoder(value).read_value<Inode>();
+        const FileId file{get_key_id(fmt::format("I{}", suffix))};
+        for (const Closer& closer : inode.closers) {
+          if (has_unclosed_handle(closer.node.node, file)) nodes.insert(closer.node.node);
+        }
+        return add_nodes(inode.writers);
       });
     }
     return nodes;

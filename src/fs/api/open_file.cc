@@ -139,6 +139,7 @@ void OpenFile::record_creation() {
 Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits) {
   bool has_truncated = false;
   is_opening_ = true;
+  ++file_->opening_handle_count;
   // The daemon's own readers report or repeat a failed read. An opener in another PID namespace has
   // no id.
   is_registered_reader_ = !is_writable_ && opener_.get_session_id != nullptr;
@@ -169,6 +170,7 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     CO_RETURN_IF_ERROR(check_lease(client_, process));
     CO_RETURN_IF_ERROR(check_fence(client_, process));
     is_opening_ = false;
+    --file_->opening_handle_count;
     co_return attributes;
   };
   Result<Attributes> attributes = co_await retry_unless_fenced(client_, limits, attempt);
@@ -408,6 +410,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   }
   remove_writable_opener();
   if (!is_writable_) --file_->read_only_handle_count;
+  if (is_opening_) --file_->opening_handle_count;
   if (is_registered_reader_) client_.users.remove_reader(file_->get_id());
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};

@@ -22,6 +22,12 @@ bool has_writable_handle(const FileState& file) {
   return file.activity && file.activity->writable_handle_count > 0;
 }
 
+bool has_opened_handle(const FileState& file) {
+  const uint32_t writable_count = file.activity ? file.activity->writable_handle_count : 0;
+  return file.read_only_handle_count + writable_count >
+         (is_bug_planted("pending_open_counts_as_use") ? 1 : file.opening_handle_count);
+}
+
 bool needs_registration(const Client& client) {
   return are_readers_listed(client.node.get_view()) || is_bug_planted("two_nodes_register_readers");
 }
@@ -52,8 +58,7 @@ Task<Status> UserRegistry::register_user(FileState& file, RequestScope scope) {
   constexpr Duration kSurvivalPollInterval = 100ms;
   // The last poll of an orphan may have found it closed, and its freeing may be in flight.
   if (client_.node.membership.is_sole_survivor() && !file.inode.attributes.is_linked &&
-      file.read_only_handle_count == 1 && !has_writable_handle(file) &&
-      !is_bug_planted("survivor_opens_orphan")) {
+      !has_opened_handle(file) && !is_bug_planted("survivor_opens_orphan")) {
     co_return Error{ESTALE};
   }
   if (!needs_registration(client_) || is_bug_planted("reader_not_listed")) co_return {};

@@ -24,7 +24,7 @@ class UserRegistry {
 
   /// Returns once this node has a grant for, or is a user of, `file`, which has a reader and a
   /// hold, or is the sole survivor. In a store of two nodes it returns at once. A sole survivor
-  /// gets ESTALE for an unlinked file of which it has no other handle.
+  /// gets ESTALE for an unlinked file that it does not have open.
   Task<Status> register_user(FileState& file, RequestScope scope);
 
   /// Starts what an open of `file`, which has a hold, would have to wait for.

@@ -121,6 +121,7 @@ struct FileState : ListHook {
   CacheObserver* observer = nullptr;            ///< Set while it may have the attributes.
   uint32_t reference_count = 0;
   uint32_t read_only_handle_count = 0;
+  uint32_t opening_handle_count = 0;  ///< Those of both modes whose `open` has not succeeded.
   uint64_t filled_size = 0;  ///< In this generation, a range before it that has no data is a hole.
   uint64_t hold_serial = 0;  ///< Increases whenever the hold ends.
   TimePoint times_expiry;    ///< When the delegation stops covering the mtime and the ctime.

@@ -156,6 +156,20 @@ Task<Status> HolderTable::recall_file(FileId file, RecallScope scope,
   co_return co_await run_concurrently(holders.size(), kCallConcurrency, recall_holder);
 }
 
+Task<Result<std::vector<LeasedNode>>> HolderTable::poll_holders(FileId file) {
+  CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+  const std::vector<LeasedNode> holders = select_holders(file, RecallScope::kAll);
+  std::vector<LeasedNode> users;
+  const auto poll_holder = [&](size_t index) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const Recall::Reply reply,
+                        co_await send_recall(holders[index], {shard_->get_id(), {file}}));
+    if (!reply.files_in_use.empty()) users.push_back(holders[index]);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(holders.size(), kCallConcurrency, poll_holder));
+  co_return users;
+}
+
 Task<Result<HolderTable::RecallReplies>> HolderTable::drain_file(FileId file,
                                                                  std::vector<LeasedNode> writers) {
   CO_RETURN_IF_ERROR(co_await wait_for_recovery());

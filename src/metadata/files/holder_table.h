@@ -70,6 +70,9 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   /// or are evicted. The caller must keep new holders out meanwhile.
   Task<Status> recall_file(FileId file, RecallScope scope, std::optional<NodeId> exempt = {});
 
+  /// As above for all holders. Returns those that have answered that they use `file`.
+  Task<Result<std::vector<LeasedNode>>> poll_holders(FileId file);
+
   /// As above for all holders and `writers`, and also drains their mutations. Returns the replies.
   using RecallReplies = absl::btree_map<LeasedNode, Recall::Reply>;
   Task<Result<RecallReplies>> drain_file(FileId file, std::vector<LeasedNode> writers);

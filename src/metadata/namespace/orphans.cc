@@ -32,7 +32,8 @@ Users collect_users(const MetadataShard& shard, FileId file, const Inode& inode,
   return others;
 }
 
-/// Recalls `file`, also from those of `users` that have rejoined. Returns the users that it missed.
+/// Recalls `file`, also from those of `users` that have rejoined. Returns the users that it missed,
+/// and the nodes that use `file`.
 Task<Result<Users>> recall_users(MetadataShard& shard, FileId file, Users users) {
   const NodeContext& context = shard.get_context();
   Users asked;
@@ -42,11 +43,14 @@ Task<Result<Users>> recall_users(MetadataShard& shard, FileId file, Users users)
       asked.push_back({user.node, request.lease});
     }
   }
-  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAll));
+  CO_ASSIGN_OR_RETURN(const Users active, co_await shard.get_holders().poll_holders(file));
   std::erase_if(users, [&](LeasedNode user) {
     const LeasedNode member{user.node, context.get_view().get_lease_id(user.node)};
     return std::ranges::count(asked, member) > 0 || is_bug_planted("evicted_user_forgotten");
   });
+  // A sole survivor opens without a request, so its earlier release may have erased its hold since.
+  if (!is_bug_planted("late_release_ends_use"))
+    std::ranges::copy(active, std::back_inserter(users));
   co_return users;
 }
 

@@ -311,5 +311,21 @@ TEST(ImportTest, LastNodeReadsFromTheSourceAndRefusesWrites) {
   EXPECT_EQ(test.client.write_file(handle, test.source.contents.size() - 1, "x").get_code(), EROFS);
 }
 
+TEST(ImportTest, SeparatedMembersDenyNoNameWhoseImportIsUnacknowledged) {
+  ImportingCluster test({.node_count = 2});
+  TestCluster& cluster = test.cluster;
+  test.source.entry_delay = 1s;
+  const EntryName name{test.begin_import(), "0"};
+  const ShardId shard = get_entry_shard(cluster.get_layout(), name);
+  const ShardAssignment holders = cluster.get_latest_view().get_assignment(shard);
+  cluster.run_for(500ms);
+  cluster.filter_replies<Replicate>(holders.backup.node, FrameAction::kDrop);
+  cluster.run_for(1s);
+  cluster.partition_nodes({holders.backup.node});
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_client(holders.backup.node).look_up(name).get_code(), 0);
+  EXPECT_EQ(cluster.get_client(holders.primary.node).look_up(name).get_code(), EIO);
+}
+
 }  // namespace
 }  // namespace mayfly

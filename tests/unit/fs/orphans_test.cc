@@ -189,6 +189,53 @@ TEST(OrphansTest, SoleSurvivorOpensNoOrphanThatOnlyItsPeerHasOpen) {
   EXPECT_EQ(run_with_bug("survivor_opens_orphan", open_orphan), 0);
 }
 
+TEST(OrphansTest, PendingOpenLetsNoSoleSurvivorOpenAnOrphan) {
+  const auto open_orphan = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestFile file = cluster.add_file("data", kOtherShard);
+    cluster.get_client(kSpare).open_file(file.id).get();
+    cluster.observer.unlink_file(file.name).get();
+    cluster.pause_node(kSpare);
+    cluster.run_for(3s);
+    const auto pending_open = cluster.observer.open_file(file.id, kWritable);
+    cluster.run_briefly();
+    EXPECT_FALSE(pending_open.is_ready());
+    return cluster.observer.with_process(10).open_file(file.id).get_code();
+  };
+  EXPECT_EQ(open_orphan(), ESTALE);
+  EXPECT_EQ(run_with_bug("pending_open_counts_as_use", open_orphan), 0);
+}
+
+TEST(OrphansTest, FileThatASoleSurvivorOpenedOutlastsItsEarlierRelease) {
+  const auto read_after_release = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestFile file = cluster.add_file("data", kOtherShard);
+    const TestClient peer = cluster.get_client(kSpare);
+    peer.unlink_file(cluster.add_file("", kOtherShard).name).get();
+    cluster.filter_requests<Replicate>(kSpare, FrameAction::kDrop);
+    const auto unlink = peer.unlink_file(file.name);
+    cluster.run_briefly();
+    cluster.pause_node(kSpare);
+    // The release of this handle waits for the peer.
+    cluster.filter_requests<AddWriter>(kObserver, FrameAction::kDrop);
+    EXPECT_EQ(cluster.observer.open_file(file.id, kWritable).get_code(), EIO);
+    cluster.run_for(1s);
+    const TestClient reader = cluster.observer.with_process(10);
+    const FileHandle handle = reader.open_file(reader.look_up(file.name).get().id).get();
+    cluster.clear_filters();
+    cluster.filter_requests<PublishWrites>(kObserver, FrameAction::kHold);
+    cluster.filter_requests<GetInode>(kObserver, FrameAction::kDrop);
+    cluster.filter_replies<Recall>(kObserver, FrameAction::kHold);
+    cluster.resume_node(kSpare);
+    cluster.run_for(1500ms);
+    cluster.release_frames();
+    cluster.run_for(5s);
+    return reader.read_file(handle).get_code();
+  };
+  EXPECT_EQ(read_after_release(), 0);
+  EXPECT_EQ(run_with_bug("late_release_ends_use", read_after_release), EIO);
+}
+
 /// Opens `file` on `kObserver` while that is a sole survivor, and resumes the other two nodes.
 /// `kObserver` cannot record the open until the filters are cleared.
 FileHandle open_as_survivor_before_join(TestCluster& cluster, const TestFile& file) {
