@@ -52,6 +52,10 @@ Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, 
   const Reader reader{client, file.inode.attributes, scope};
   drop_allowance_ = std::min(drop_allowance_ + (end - begin) / kDropDivisor, max_drop_allowance_);
   uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
+  if (RelayReads::is_hot(client, file)) {
+    hot_usage_.record_read(reader.file, {begin, end});
+    if (end - begin < kLargeRead) prefetch_regions(reader, {begin, end});
+  }
   if (end - begin < kLargeRead && can_prefetch())
     read_ahead_into_table(reader, {begin, end}, std::exchange(readahead, 0));
   BlockList blocks;
@@ -84,7 +88,11 @@ bool BlockCache::prefetch_ranges(Client& client, const FileState& file,
                                  RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
   bool has_started = false;
-  for (const ByteRange& range : ranges) has_started |= prefetch_range(reader, range, is_streamed);
+  for (const ByteRange& range : ranges) {
+    if (!is_streamed && RelayReads::is_hot(client, file))
+      has_started |= prefetch_regions(reader, range);
+    has_started |= prefetch_range(reader, range, is_streamed);
+  }
   return has_started;
 }
 
@@ -96,6 +104,7 @@ bool BlockCache::record_hit(Client& client, const FileState& file, ByteRange ran
                             RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
   record_block_reads(reader, range);
+  if (RelayReads::is_hot(client, file)) hot_usage_.record_read(reader.file, range);
   const uint64_t readahead = history_.record_read_position(file.get_id(), range.begin, range.end);
   return range.get_length() < kLargeRead && read_ahead_into_table(reader, range, readahead);
 }
@@ -124,6 +133,16 @@ bool BlockCache::prefetch_range(const Reader& reader, ByteRange range, bool is_s
     offset = fetch->range.end;
   }
   return has_started;
+}
+
+bool BlockCache::prefetch_regions(const Reader& reader, ByteRange range) {
+  const uint64_t end = std::min(range.end, reader.file.size);
+  if (range.begin >= end || !hot_usage_.is_dense() || is_bug_planted("hot_slabs_fetched_singly"))
+    return false;
+  return prefetch_range(reader,
+                        {range.begin - range.begin % kRelayRegionSize,
+                         divide_rounding_up(end, kRelayRegionSize) * kRelayRegionSize},
+                        /*is_streamed=*/false);
 }
 
 /// The next reads then need no request. Only a read that completes a piece extends the range.

@@ -5,6 +5,7 @@
 #include "fs/api/client.h"
 #include "fs/cache/access_history.h"
 #include "fs/cache/file_fetch.h"
+#include "fs/cache/region_usage.h"
 
 namespace mayfly {
 
@@ -111,6 +112,9 @@ class BlockCache {
   ReadaheadWindow start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
   void link_if_idle(Fetch& fetch, TimePoint now);
   bool prefetch_range(const Reader& reader, ByteRange range, bool is_streamed);
+  /// Starts to fetch the regions of `range` of a hot file, if the node is likely to read all of
+  /// them.
+  bool prefetch_regions(const Reader& reader, ByteRange range);
   bool read_ahead_into_table(const Reader& reader, ByteRange read, uint64_t readahead);
 
   /// A block that is retained outlasts those that are not, for two turnovers of the table.
@@ -138,6 +142,7 @@ class BlockCache {
   size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.
   uint64_t inserted_block_count_ = 0;
   AccessHistory history_;
+  RegionUsage hot_usage_;
   CreditPool readahead_pool_;
   const uint64_t max_drop_allowance_;
   uint64_t drop_allowance_;  ///< The bytes of idle fetches that `try_drop_fetch` may still drop.

@@ -18,11 +18,16 @@ constexpr int kLatencyDecayDivisor = 64;
 /// A node that has not answered gets no further request for this time.
 constexpr Duration kUnresponsiveTime = 5s;
 
-/// A node accepts a second child while it has relayed at most this share of what it has received.
-/// With 100, readers in a fixed order would form one chain.
-constexpr int64_t kSendAllowancePercent = 120;
+/// A node accepts a second child while it has sent at most this share of what it has received.
+constexpr uint64_t kSendAllowancePercent = 105;
 constexpr int64_t kMaxSendAllowanceBytes = 4 * kMiB;
-constexpr int64_t kMaxSendDeficitBytes = 64 * kMiB;
+constexpr int64_t kMaxSendDeficitBytes = 16 * kMiB;
+
+/// After this time without a hot read, the traffic has been that of other work.
+constexpr Duration kAllowanceLifetime = 1s;
+
+/// A relay forwards each part of this size while it still receives the next.
+constexpr uint64_t kRelayPartSize = 256 * kKiB;
 
 Task<bool> are_blocks_intact(const BlockList& blocks, FileRange range) {
   bool is_intact = are_blocks_within(blocks, range.begin, range.end);
@@ -37,10 +42,15 @@ bool has_local_copy(const Client& client, ShardId shard) {
           assignment.state == ShardState::kProtected);
 }
 
-BlockList join_blocks(std::vector<BlockList> parts) {
-  BlockList blocks;
-  for (BlockList& part : parts) append_blocks(blocks, std::move(part));
-  return blocks;
+/// Divides the sources that have relays into parts of at most `kRelayPartSize`.
+std::vector<RelaySource> split_sources(const std::vector<RelaySource>& sources) {
+  std::vector<RelaySource> parts;
+  for (const auto& [range, relays] : sources) {
+    const uint64_t size = relays.empty() ? kRelayRegionSize : kRelayPartSize;
+    for (uint64_t offset = range.begin; offset < range.end; offset = parts.back().range.end)
+      parts.push_back({{offset, std::min(range.end, (offset / size + 1) * size)}, relays});
+  }
+  return parts;
 }
 
 }  // namespace
@@ -70,83 +80,104 @@ Task<Result<BlockList>> RelayReads::read_range(const FileState& file, uint64_t v
   CO_RETURN_IF_ERROR(co_await run_concurrently(pieces.size(), pieces.size(), [&](size_t index) {
     return read_piece(file, version, pieces[index], scope, parts[index]);
   }));
-  co_return join_blocks(std::move(parts));
+  BlockList blocks;
+  for (BlockList& part : parts) append_blocks(blocks, std::move(part));
+  co_return blocks;
 }
 
 Task<Status> RelayReads::read_piece(const FileState& file, uint64_t version, ChunkPiece piece,
                                     RequestScope scope, BlockList& blocks) {
   const FileRange range{file.get_id(), piece.begin, piece.end};
-  const auto transfer = std::make_shared<Transfer>();
-  transfer->range = range;
-  transfer->version = version;
-  transfers_.emplace(make_region_key(range, version), transfer);
-
-  ReadHotData::Reply reply = co_await request_plan(piece.shard, *transfer, scope);
-  const RelayPlan& plan = reply.plan;
-  transfer->sequence = plan.sequence;
-  transfer->changed.notify_all();
-  const auto length = static_cast<int64_t>(range.end - range.begin);
-  if (plan.is_relay) add_send_allowance(length * kSendAllowancePercent / 100);
-  Status status;
-  if (reply.blocks && co_await are_blocks_intact(*reply.blocks, range)) {
-    blocks = *std::move(reply.blocks);
-  } else {
-    std::vector<BlockList> parts(plan.sources.size());
-    status = co_await run_concurrently(parts.size(), parts.size(), [&](size_t index) {
-      return read_source(file, *transfer, plan.sources[index], scope, parts[index]);
-    });
-    blocks = join_blocks(std::move(parts));
+  // A child's request can overtake the plan.
+  const std::shared_ptr<Transfer> planned = add_transfer(range, version, /*sequence=*/0);
+  ReadHotData::Reply reply = co_await request_plan(piece.shard, range, version, scope);
+  const std::vector<RelaySource> sources = split_sources(reply.plan.sources);
+  std::vector<std::shared_ptr<Transfer>> transfers;
+  transfers.reserve(sources.size());
+  for (const RelaySource& source : sources) {
+    transfers.push_back(add_transfer({range.file, source.range.begin, source.range.end}, version,
+                                     source.relays.empty() ? 0 : reply.plan.sequence));
   }
+  remove_transfer(*planned);
 
-  // The shard's copies may have sent data of a later version, which no child must get.
+  const auto run_transfer = [&](size_t index) -> Task<Status> {
+    Transfer& transfer = *transfers[index];
+    Result<BlockList> result = Error{EIO};
+    if (reply.blocks && co_await are_blocks_intact(*reply.blocks, transfer.range))
+      result = *std::move(reply.blocks);
+    if (!result) result = co_await read_source(file, transfer, sources[index].relays, scope);
+    co_await finish_transfer(file, transfer, std::move(result), reply.plan.is_relay);
+    co_return {};
+  };
+  std::ignore = co_await run_concurrently(transfers.size(), transfers.size(), run_transfer);
+  for (const std::shared_ptr<Transfer>& transfer : transfers) {
+    CO_ASSIGN_OR_RETURN(BlockList part, *std::move(transfer->blocks));
+    append_blocks(blocks, std::move(part));
+  }
+  co_return {};
+}
+
+Task<> RelayReads::finish_transfer(const FileState& file, Transfer& transfer,
+                                   Result<BlockList> blocks, bool is_relay) {
+  // The shard's copies may have sent data of a later version, and a relay of an earlier one.
   const Attributes attributes = file.inode.attributes;
   const bool is_unchanged =
-      BlockCache::is_cacheable(client_, file) && attributes.version == version;
-  if (status && !is_unchanged && !is_bug_planted("relay_caches_old_version"))
-    status = Error{kConflict};
-  transfer->blocks = status ? Result<BlockList>(blocks) : status.get_error();
-  transfer->changed.notify_all();
-  if (status && plan.is_relay) {
-    const FetchedRange fetched{{range.begin, range.end}, blocks};
+      BlockCache::is_cacheable(client_, file) && attributes.version == transfer.version;
+  if (blocks && !is_unchanged && !is_bug_planted("relay_caches_old_version"))
+    blocks = Error{kConflict};
+  transfer.blocks = blocks;
+  transfer.changed.notify_all();
+  if (blocks && is_relay) {
+    const FetchedRange fetched{{transfer.range.begin, transfer.range.end}, *std::move(blocks)};
     co_await client_.blocks.insert_prefetched(attributes, {&fetched, 1});
   }
-  auto entry = transfers_.lower_bound(make_region_key(range, version));
-  while (entry->second != transfer) ++entry;
+  remove_transfer(transfer);
+}
+
+std::shared_ptr<RelayReads::Transfer> RelayReads::add_transfer(FileRange range, uint64_t version,
+                                                               uint64_t sequence) {
+  auto transfer = std::make_shared<Transfer>();
+  transfer->range = range;
+  transfer->version = version;
+  transfer->sequence = sequence;
+  transfers_.emplace(make_region_key(range, version), transfer);
+  return transfer;
+}
+
+void RelayReads::remove_transfer(Transfer& transfer) {
+  transfer.changed.notify_all();
+  auto entry = transfers_.lower_bound(make_region_key(transfer.range, transfer.version));
+  while (entry->second.get() != &transfer) ++entry;
   transfers_.erase(entry);
-  co_return status;
 }
 
 /// Without an answer from the primary, the plan is to read the shard's copies.
-Task<ReadHotData::Reply> RelayReads::request_plan(ShardId shard, const Transfer& transfer,
+Task<ReadHotData::Reply> RelayReads::request_plan(ShardId shard, FileRange range, uint64_t version,
                                                   RequestScope scope) {
   const NodeId primary = client_.node.get_view().get_assignment(shard).primary.node;
   if (!has_local_copy(client_, shard) && is_responsive(primary)) {
     const TimePoint start_time = client_.node.executor.get_time();
     if (scope.deadline.get_earliest_time() > start_time + get_call_timeout())
       scope.deadline = client_.shards.make_deadline(get_call_timeout());
-    const ReadHotData request{transfer.range, transfer.version, get_max_child_count()};
+    const ReadHotData request{range, version, choose_child_count()};
     Result<ReadHotData::Reply> reply = co_await client_.shards.call(shard, request, scope);
     record_call(primary, start_time, reply.get_code() != ETIMEDOUT);
     if (reply) co_return *std::move(reply);
   }
   ReadHotData::Reply reply;
-  reply.plan.sources.push_back({{transfer.range.begin, transfer.range.end}});
+  reply.plan.sources.push_back({{range.begin, range.end}});
   co_return reply;
 }
 
-Task<Status> RelayReads::read_source(const FileState& file, const Transfer& transfer,
-                                     const RelaySource& source, RequestScope scope,
-                                     BlockList& blocks) {
-  const FileRange range{file.get_id(), source.range.begin, source.range.end};
-  const ReadRelayedData request{range, transfer.version, transfer.sequence};
-  for (const NodeId relay : source.relays) {
+Task<Result<BlockList>> RelayReads::read_source(const FileState& file, const Transfer& transfer,
+                                                std::span<const NodeId> relays,
+                                                RequestScope scope) {
+  const ReadRelayedData request{transfer.range, transfer.version, transfer.sequence};
+  for (const NodeId relay : relays) {
     Result<BlockList> reply = co_await read_relay(relay, request, scope);
-    if (!reply || !co_await are_blocks_intact(*reply, range)) continue;
-    blocks = *std::move(reply);
-    co_return {};
+    if (reply && co_await are_blocks_intact(*reply, transfer.range)) co_return reply;
   }
-  CO_ASSIGN_OR_RETURN(blocks, co_await read_chunks(client_, file, range, file.backup_reads, scope));
-  co_return {};
+  co_return co_await read_chunks(client_, file, transfer.range, file.backup_reads, scope);
 }
 
 Task<Result<BlockList>> RelayReads::read_relay(NodeId relay, ReadRelayedData request,
@@ -184,7 +215,6 @@ Task<Result<BlockList>> RelayReads::serve_read(CallContext& call, ReadRelayedDat
     }
     if (offset == begin) co_return Error{ENOENT};
   }
-  add_send_allowance(-static_cast<int64_t>(range.end - range.begin));
   co_return blocks;
 }
 
@@ -222,11 +252,16 @@ std::shared_ptr<RelayReads::Transfer> RelayReads::find_transfer(const ReadRelaye
   return pending;
 }
 
-uint8_t RelayReads::get_max_child_count() const { return send_allowance_bytes_ >= 0 ? 2 : 1; }
-
-void RelayReads::add_send_allowance(int64_t byte_count) {
+uint8_t RelayReads::choose_child_count() {
+  const EndpointTraffic traffic = client_.node.endpoint.get_traffic();
+  const auto balance = static_cast<int64_t>(traffic.received_bytes / 100 * kSendAllowancePercent -
+                                            traffic.sent_bytes);
   send_allowance_bytes_ =
-      std::clamp(send_allowance_bytes_ + byte_count, -kMaxSendDeficitBytes, kMaxSendAllowanceBytes);
+      std::clamp(send_allowance_bytes_ + balance - std::exchange(last_balance_bytes_, balance),
+                 -kMaxSendDeficitBytes, kMaxSendAllowanceBytes);
+  const TimePoint now = client_.node.executor.get_time();
+  if (std::exchange(allowance_time_, now) < now - kAllowanceLifetime) send_allowance_bytes_ = 0;
+  return send_allowance_bytes_ >= 0 ? 2 : 1;
 }
 
 Duration RelayReads::get_call_timeout() const {

@@ -34,7 +34,7 @@ class RelayReads {
   struct Transfer {
     FileRange range;
     uint64_t version = 0;
-    uint64_t sequence = 0;  ///< See `RelayPlan`. It is 0 while the fetch waits for no relay.
+    uint64_t sequence = 0;  ///< See `RelayPlan`. It is 0 if the fetch waits for no relay.
     std::optional<Result<BlockList>> blocks;
     Condition changed;
   };
@@ -47,10 +47,15 @@ class RelayReads {
 
   Task<Status> read_piece(const FileState& file, uint64_t version, ChunkPiece piece,
                           RequestScope scope, BlockList& blocks);
-  Task<ReadHotData::Reply> request_plan(ShardId shard, const Transfer& transfer,
+  Task<ReadHotData::Reply> request_plan(ShardId shard, FileRange range, uint64_t version,
                                         RequestScope scope);
-  Task<Status> read_source(const FileState& file, const Transfer& transfer,
-                           const RelaySource& source, RequestScope scope, BlockList& blocks);
+  std::shared_ptr<Transfer> add_transfer(FileRange range, uint64_t version, uint64_t sequence);
+  void remove_transfer(Transfer& transfer);
+  /// Stores the result of `transfer` and removes it. With `is_relay` the table gets the blocks.
+  Task<> finish_transfer(const FileState& file, Transfer& transfer, Result<BlockList> blocks,
+                         bool is_relay);
+  Task<Result<BlockList>> read_source(const FileState& file, const Transfer& transfer,
+                                      std::span<const NodeId> relays, RequestScope scope);
   Task<Result<BlockList>> read_relay(NodeId relay, ReadRelayedData request, RequestScope scope);
 
   Task<Result<BlockList>> serve_read(CallContext& call, ReadRelayedData request);
@@ -59,8 +64,7 @@ class RelayReads {
   /// `request` may wait, or else null.
   std::shared_ptr<Transfer> find_transfer(const ReadRelayedData& request, uint64_t offset) const;
 
-  uint8_t get_max_child_count() const;
-  void add_send_allowance(int64_t byte_count);
+  uint8_t choose_child_count();
   Duration get_call_timeout() const;
   bool is_responsive(NodeId node) const;
   void record_call(NodeId node, TimePoint start_time, bool is_answered);
@@ -68,8 +72,10 @@ class RelayReads {
   Client& client_;
   const AcquireReplyMemory acquire_reply_memory_;
   absl::btree_multimap<RegionKey, std::shared_ptr<Transfer>> transfers_;
-  /// Grows with the shared bytes that this node receives, and falls with those that it relays.
+  /// Grows with all bytes that this node receives, and falls with those that it sends.
   int64_t send_allowance_bytes_ = 0;
+  int64_t last_balance_bytes_ = 0;  ///< The unbounded allowance at the last update.
+  TimePoint allowance_time_ = TimePoint::min();
   Duration peak_latency_{};  ///< A decaying maximum over the recent calls.
   absl::btree_map<NodeId, TimePoint> unresponsive_until_;
 };

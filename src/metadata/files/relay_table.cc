@@ -1,6 +1,6 @@
 #include "metadata/files/relay_table.h"
 
-#include <ranges>
+#include <bit>
 
 namespace mayfly {
 namespace {
@@ -13,14 +13,6 @@ constexpr uint64_t kMaxRepeatedBytes = 256 * kKiB;
 /// Leaves send nothing, and a relay that waits long for its child may have replaced the blocks.
 constexpr size_t kMinLeafLimit = 16;
 constexpr size_t kLeafCountDivisor = 8;
-
-uint64_t get_block_bit(uint64_t offset) {
-  return uint64_t{1} << (offset % kRelayRegionSize / kBlockSize);
-}
-
-uint64_t make_block_mask(FileRange range) {
-  return 2 * get_block_bit(range.end - 1) - get_block_bit(range.begin);
-}
 
 }  // namespace
 
@@ -38,8 +30,37 @@ void RelayTable::Region::add_relay(NodeId node, BlockMask blocks, uint32_t child
     if (relays.size() == kMaxRelayCount) relays.erase(relays.begin());
     relay = relays.insert(relays.end(), {node});
   }
-  relay->offered |= blocks;
-  if (child_count > 1) relay->offered_twice |= blocks;
+  relay->blocks |= blocks;
+  relay->offered_block_count += std::popcount(blocks) * static_cast<int32_t>(child_count);
+}
+
+RelaySource RelayTable::Region::assign_source(NodeId reader, FileRange range) {
+  const BlockMask blocks = make_block_mask(range);
+  const int first_index = std::countr_zero(blocks);
+  Relay* parent = nullptr;
+  std::pair<bool, int> best_score;  // Whether it has an offer left, and the blocks that it has.
+  const Relay* latest = nullptr;
+  BlockMask relayed_blocks = 0;
+  for (Relay& relay : relays) {
+    if (relay.node == reader) continue;
+    relayed_blocks |= relay.blocks;
+    const std::pair score(relay.offered_block_count > 0,
+                          std::countr_one((relay.blocks & blocks) >> first_index));
+    if (score.second == 0) continue;
+    latest = &relay;
+    // The oldest of equal relays is next in turn. If all have used their offers, it is the latest.
+    if (score > best_score || (score == best_score && !score.first))
+      std::tie(parent, best_score) = std::pair(&relay, score);
+  }
+  const int block_count =
+      parent != nullptr ? best_score.second : std::countr_zero(relayed_blocks >> first_index);
+  RelaySource source{{range.begin, std::min(range.end, range.begin + block_count * kBlockSize)}};
+  if (parent == nullptr) return source;
+  parent->offered_block_count -= block_count;
+  source.relays.push_back(parent->node);
+  // The latest reader is the least likely to have replaced the blocks or to have failed.
+  if (latest != parent) source.relays.push_back(latest->node);
+  return source;
 }
 
 RelayTable::Region& RelayTable::get_region(FileRange range, uint64_t version) {
@@ -71,41 +92,21 @@ RelayPlan RelayTable::assign_relays(const View& view, NodeId reader, const ReadH
   }
   region.requested |= blocks;
 
-  std::vector<Relay>& relays = region.relays;
-  std::erase_if(relays, [&](const Relay& relay) {
-    return relay.offered == 0 || !view.is_member(relay.node);
-  });
-  for (uint64_t offset = range.begin; offset < range.end;) {
-    const auto offers_block = [&](const Relay& relay) {
-      return relay.node != reader && (relay.offered & get_block_bit(offset)) != 0;
-    };
-    const auto parent = std::ranges::find_if(relays, offers_block);
-    RelaySource& source = plan.sources.emplace_back(RelaySource{{offset, offset}});
-    if (parent != relays.end()) {
-      source.relays.push_back(parent->node);
-      // The latest reader is the least likely to have replaced the blocks or to have failed.
-      const NodeId latest = std::ranges::find_if(std::views::reverse(relays), offers_block)->node;
-      if (latest != parent->node) source.relays.push_back(latest);
-    }
-    const auto has_same_parent = [&] {
-      return parent != relays.end() ? offers_block(*parent)
-                                    : std::ranges::none_of(relays, offers_block);
-    };
-    while (offset < range.end && has_same_parent()) offset += kBlockSize;
-    source.range.end = std::min(offset, range.end);
-    if (parent == relays.end()) continue;
-    const BlockMask assigned = make_block_mask({range.file, source.range.begin, source.range.end});
-    parent->offered &= ~assigned | parent->offered_twice;
-    parent->offered_twice &= ~assigned;
-  }
+  std::erase_if(region.relays, [&](const Relay& relay) { return !view.is_member(relay.node); });
+  for (uint64_t offset = range.begin; offset < range.end; offset = plan.sources.back().range.end)
+    plan.sources.push_back(region.assign_source(reader, {range.file, offset, range.end}));
 
   plan.is_relay = request.max_child_count > 0;
   if (!plan.is_relay) return plan;
-  const size_t leaf_count = std::ranges::count_if(
-      relays, [&](const Relay& relay) { return (relay.offered & blocks) != 0; });
+  const size_t leaf_count = std::ranges::count_if(region.relays, [&](const Relay& relay) {
+    return relay.offered_block_count > 0 && (relay.blocks & blocks) != 0;
+  });
   const bool is_wide =
       leaf_count >= std::max(kMinLeafLimit, view.get_member_count() / kLeafCountDivisor);
-  region.add_relay(reader, blocks, is_wide ? 1 : request.max_child_count);
+  // Readers that all offer one child would form a single chain.
+  const bool is_deep = leaf_count < region.relays.size() / kLeafCountDivisor;
+  const uint32_t child_count = is_deep ? 2 : request.max_child_count;
+  region.add_relay(reader, blocks, is_wide ? 1 : child_count);
   return plan;
 }
 

@@ -10,7 +10,7 @@
 namespace mayfly {
 
 /// Assigns each reader of a block to an earlier reader, first in, first out. The readers thus form
-/// a tree in which each has at most `ReadHotData::max_child_count` children.
+/// a tree, in which each sends once or twice what it has received.
 class RelayTable {
  public:
   /// Returns the sources of `request.range`, and records `reader` as a relay if the range is
@@ -26,8 +26,8 @@ class RelayTable {
 
   struct Relay {
     NodeId node;
-    BlockMask offered = 0;        ///< The blocks for which it accepts another child.
-    BlockMask offered_twice = 0;  ///< The subset for which it accepts two.
+    BlockMask blocks = 0;
+    int32_t offered_block_count = 0;  ///< How many more blocks it has offered than it was assigned.
   };
 
   struct Region {
@@ -39,6 +39,8 @@ class RelayTable {
     std::vector<Relay> relays;    ///< Oldest first.
 
     bool admit_direct_read(BlockMask blocks);
+    /// Assigns the longest prefix of `range` that has one source.
+    RelaySource assign_source(NodeId reader, FileRange range);
     void add_relay(NodeId node, BlockMask blocks, uint32_t child_count);
   };
 

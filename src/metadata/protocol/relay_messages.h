@@ -15,6 +15,14 @@ inline bool is_relay_range(FileRange range) {
          range.begin / kRelayRegionSize == (range.end - 1) / kRelayRegionSize;
 }
 
+/// Returns one bit for each block of the region that the non-empty `range` touches.
+inline uint64_t make_block_mask(FileRange range) {
+  const auto get_bit = [](uint64_t offset) {
+    return uint64_t{1} << (offset % kRelayRegionSize / kBlockSize);
+  };
+  return 2 * get_bit(range.end - 1) - get_bit(range.begin);
+}
+
 struct RelaySource {
   ByteRange range;
   std::vector<NodeId> relays;  ///< To be tried in this order, before the shard's copies.
@@ -42,7 +50,7 @@ struct ReadHotData {
 
   FileRange range;
   uint64_t version = 0;
-  uint8_t max_child_count = 0;  ///< To how many later readers the sender will send each block.
+  uint8_t max_child_count = 0;  ///< To how many later readers the sender offers each block.
 
   bool is_valid() const { return is_relay_range(range) && max_child_count <= 2; }
   /// For a large range the sender chooses between the shard's copies.
