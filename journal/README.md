@@ -392,6 +392,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mmap` gave `ENFILE` while another thread forked](bugs/client-mmap-fails-beside-move.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
 - [Changes of unrelated mounts sent a cached path to the kernel](bugs/client-mount-changes-end-fast-path.md)
+- [A process that had waited for its connection lost the mirror for good](bugs/client-slow-connection-shortens-lease.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
 - [Without a lease, each move off the read mount waited for two timeouts](bugs/client-moves-multiply-io-timeout.md)
 - [A preloaded create hung after a change of the mount table](bugs/client-nested-scope-deadlocks.md)
@@ -1045,6 +1046,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Eight million small files](small-files.md)
 - [Staging sparse files](sparse-staging.md)
 - [Staging in `mayfly status`](staging-status.md)
+- [Tests that failed if a process stalled](stalled-tests.md)
 - [Staging: a tree of calls with revocation](staging.md)
 - [Daemons without processor time](starved-daemons.md)
 - [What a node keeps for each of 1,000 peers](state-for-each-peer.md)

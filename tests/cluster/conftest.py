@@ -21,6 +21,13 @@ HAS_FAILED = pytest.StashKey[bool]()
 TEMPORARY_DIRECTORY = pytest.StashKey[Path]()
 
 
+def pytest_configure(config):
+    """Gives each xdist worker a session. Linux divides the processors among sessions, and each
+    daemon has one, so all workers and their clients would otherwise get one daemon's share."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_collection_modifyitems(config, items):
     """Marks the long tests before `-m` selects, and then orders the selected ones."""

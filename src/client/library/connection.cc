@@ -35,6 +35,14 @@ HelloDescriptors receive_hello(int socket, ipc::HelloMessage& message) {
   return descriptors;
 }
 
+/// The measured bound includes the wait for `hello`, by which each lease would seem shorter.
+Duration get_max_clock_offset(const ipc::Hello& hello, TimePoint start_time) {
+  const Duration bound = hello.time - start_time;
+  const bool shares_clock =
+      bound > 1ms && hello.time_namespace != 0 && hello.time_namespace == ipc::get_time_namespace();
+  return shares_clock ? 0s : bound;
+}
+
 }  // namespace
 
 std::byte* Call::get_buffer() const {
@@ -92,8 +100,8 @@ Connection* Connection::connect_to_daemon(std::string_view socket_name, void* st
   }
   PrivateDescriptor* const kept = PrivateDescriptor::create(std::move(socket));
   if (kept == nullptr) return nullptr;
-  return new (storage) Connection(*kept, message.hello.time - start_time, std::move(regions),
-                                  std::move(descriptors[ipc::kBlockRegion]),
+  return new (storage) Connection(*kept, get_max_clock_offset(message.hello, start_time),
+                                  std::move(regions), std::move(descriptors[ipc::kBlockRegion]),
                                   {std::move(descriptors[ipc::kReadRootIndex]),
                                    std::move(descriptors[ipc::kIdDirectoryIndex])});
 }

@@ -9,7 +9,10 @@
 // Nothing delays the exit of a process whose request is in progress. So a request that changes the
 // store is bound to a descriptor of the mount, whose FLUSH ends it before the process is reaped.
 
+#include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -60,9 +63,17 @@ inline bool is_peer_same_user(int socket) {
   return peer && peer->uid == ::geteuid();
 }
 
+/// Returns the inode number of this process's time namespace, or 0 if it is unknown.
+inline uint64_t get_time_namespace() {
+  struct statx status = {};
+  const long result = ::syscall(SYS_statx, AT_FDCWD, "/proc/self/ns/time", 0, STATX_INO, &status);
+  return result == 0 ? status.stx_ino : 0;
+}
+
 struct Hello {
   uint32_t version = kProtocolVersion;
   TimePoint time;  ///< On the daemon's CLOCK_BOOTTIME, which a time namespace may shift.
+  uint64_t time_namespace = 0;
 };
 
 /// The indexes of the descriptors that accompany `Hello`. Only the session region is writable.

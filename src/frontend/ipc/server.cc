@@ -26,7 +26,9 @@ Result<FileDescriptor> listen_on(std::string_view name) {
 /// A failure ends the connection, for the client and for its session.
 void send_hello(int socket, TimePoint time, std::span<const int> descriptors) {
   HelloMessage message;
+  static const uint64_t time_namespace = get_time_namespace();
   message.hello.time = time;
+  message.hello.time_namespace = time_namespace;
   cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
   *control = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(control), descriptors.data(), descriptors.size_bytes());

@@ -56,6 +56,10 @@ def find_named_processes(store, names):
     return [pid for pid, name in find_processes(store.directory).items() if name in names]
 
 
+def get_parent_pid(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().split()[3])
+
+
 def kill_launching_host(store, job):
     pids = find_named_processes(store, ["mayfly-monitor", "mpirun", "srun"])
     children = Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
@@ -94,7 +98,12 @@ def test_killed_tasks_leave_no_busy_mount_or_paused_daemon(start_store, launcher
     with contextlib.ExitStack() as cleanup:
         for mount in store.mounts:
             cleanup.callback(os.close, os.open(mount, os.O_PATH))
+        node = store.get_node(1)
         store.pause_node(1)
+        if launcher == "mpi":
+            # Once the other daemons have exited, it waits over a minute for a plan of this one.
+            os.kill(get_parent_pid(node["supervisor_pid"]), signal.SIGKILL)
+            wait_until(lambda: node["pid"] not in find_processes(store.directory), 10)
         signal_processes(find_named_processes(store, [task_name]), signal.SIGKILL)
         store.assert_nothing_left()
 
@@ -129,7 +138,7 @@ def test_crash_of_one_host_ends_no_task_of_another(mpi_store):
     (mpi_store.mounts[0] / "file").write_text("data")
     pids = [mpi_store.get_node(0)["supervisor_pid"]]
     for _ in ("mayfly-task", "orted"):
-        pids.append(int(Path(f"/proc/{pids[-1]}/stat").read_text().split()[3]))
+        pids.append(get_parent_pid(pids[-1]))
     signal_processes(pids, signal.SIGSTOP)
     signal_processes(pids, signal.SIGKILL)
     assert_store_stays_ready(mpi_store, NODE_COUNT - 1)

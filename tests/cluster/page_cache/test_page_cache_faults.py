@@ -230,7 +230,7 @@ def test_node_without_a_lease_drops_and_keeps_its_dirty_pages(start_store):
         pids = [store.get_node(rank)["pid"] for rank in (0, 1)]
         for offset in (0, -1):
             writer.call(store_byte, offset)
-        with pause_process(pids[0]), pause_process(pids[1]):
+        with pause_process(*pids):
             wait_until(lambda: writer.call(count_resident_pages, 2 * mmap.PAGESIZE) == 0, 20)
         writer.call(sync_mapping)
     assert (store.mounts[0] / "file").read_bytes() == b"X" + b"o" * (3 * mmap.PAGESIZE - 2) + b"X"

@@ -319,7 +319,7 @@ def test_node_without_a_lease_drops_the_pages(start_store):
     with Client(store.mounts[0]) as reader:
         address = reader.call(map_first_page, ReadMount(store, 0).wait_for_path("file"))
         assert reader.call(is_page_resident, address)
-        with pause_process(pids[0]), pause_process(pids[1]):
+        with pause_process(*pids):
             wait_until(lambda: not reader.call(is_page_resident, address), 20)
 
 

@@ -27,6 +27,7 @@ def start_holder(stack, open_file):
         open_file()
         has_returned.set()
         may_exit.wait()
+        os._exit(0)  # See journal/bugs/tests-forked-children-exit-with-1.md.
 
     def stop_child():
         may_exit.set()

@@ -8,6 +8,7 @@ import resource
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -22,6 +23,7 @@ pytestmark = pytest.mark.sanitizer
 # More than the calls that the library leaves unannounced at first and after a failure.
 WARM_UP_COUNT = 20
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
+ANNOUNCE_CALL_COMMAND = 0x41104DD2  # See src/frontend/fuse/mount/announced_call.h.
 
 
 @pytest.fixture
@@ -311,6 +313,8 @@ def test_unlink_of_a_killed_process_ends_before_it_is_reaped(start_store):
         client_pid = client.call(os.getpid)
         with pause_process(store.get_node(1)["pid"]):
             client.start_call(os.unlink, "file")
+            wait_until(lambda: hex(ANNOUNCE_CALL_COMMAND)
+                       in Path(f"/proc/{client_pid}/syscall").read_text().split())
             time.sleep(0.2)
             os.kill(client_pid, signal.SIGKILL)
             time.sleep(0.2)
@@ -348,7 +352,7 @@ def test_watcher_gets_the_events_of_a_lock_file(start_store, is_watch_known):
 
 
 def test_unreachable_directory_costs_one_timeout(start_store):
-    timeout_seconds = 3
+    timeout_seconds = 8
     store = start_store(3, "--io-timeout", f"{timeout_seconds}s")
     directory = store.mounts[0] / "directory"
     directory.mkdir()
@@ -361,8 +365,7 @@ def test_unreachable_directory_costs_one_timeout(start_store):
                 for _ in range(warm_up_count):
                     client.call(warm_up, str(directory))
                 calls.append((client, function))
-        for daemon_id in [store.get_node(rank)["pid"] for rank in (1, 2)]:
-            stack.enter_context(pause_process(daemon_id))
+        stack.enter_context(pause_process(*(store.get_node(rank)["pid"] for rank in (1, 2))))
         time.sleep(3)  # The node's lease expires.
         start_time = time.monotonic()
         for client, function in calls:

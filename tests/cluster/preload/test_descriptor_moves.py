@@ -476,7 +476,7 @@ def is_disconnected(descriptor):
 @contextlib.contextmanager
 def cut_off_first_node(store):
     pids = [store.get_node(rank)["pid"] for rank in (1, 2)]
-    with pause_process(pids[0]), pause_process(pids[1]):
+    with pause_process(*pids):
         with expect_errno(errno.EIO):
             wait_until(lambda: not (store.mounts[0] / "tree/file").stat())
         yield

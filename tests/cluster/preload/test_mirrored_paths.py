@@ -13,8 +13,9 @@ import pytest
 
 from support.client import Client, write_file
 from support.posix import KERNEL_VERSION, expect_errno
-from support.preload import FAST_PATH_PREFIX, count_sessions, run_without_daemon
-from support.system import PRELOAD_PREFIX, pause_process, wait_until
+from support.preload import (FAST_PATH_PREFIX, count_sessions, get_session_address,
+                             run_without_daemon)
+from support.system import PRELOAD_PREFIX, pause_process, wait_for_kernel_function, wait_until
 
 pytestmark = pytest.mark.sanitizer
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount or change its ids")
@@ -22,6 +23,7 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount o
 CLONE_NEWNS = 0x20000
 CLONE_NEWUSER = 0x10000000
 MNT_DETACH = 2
+FIRST_SERIAL_OFFSET = 68  # From src/client/protocol/protocol.h.
 PATHS = ["tree", "tree/", "tree/.", "./tree//file", "tree/file/", "tree/file/.", "tree/missing",
          "tree/missing/file", "tree/link", "tree/link/", "tree/dangling", "tree/../tree/file",
          "tree/second_name", "tree/fifo", "linked/file", "linked/", ".", "", "tree/" + "n" * 255,
@@ -90,6 +92,30 @@ def query_sizes(mount):
 def test_cached_path_costs_no_request(live_store, client):
     assert client.call(run_without_daemon, live_store.get_node(0)["pid"], query_sizes,
                        live_store.mounts[0]) == [4, 4]
+
+
+def count_requests_of_stat():
+    """Counts those through shared memory, which a single thread puts in the first slot."""
+    serial = ctypes.c_uint32.from_address(get_session_address() + FIRST_SERIAL_OFFSET)
+    previous_count = serial.value
+    assert previous_count > 0
+    os.stat("file")
+    return serial.value - previous_count
+
+
+@pytest.mark.skipif(not Path("/proc/self/ns/time").exists(), reason="needs time namespaces")
+def test_slow_connection_does_not_shorten_the_lease(start_store):
+    store = start_store(2)
+    (store.mounts[1] / "file").write_bytes(b"data")
+    with Client(store.mounts[0], FAST_PATH_PREFIX) as client:
+        client_pid = client.call(os.getpid)
+        assert client.call(count_sessions) == 0
+        with pause_process(store.get_node(0)["pid"]):
+            client.start_call(os.stat, "file")
+            wait_for_kernel_function(client_pid, "poll")
+            time.sleep(2.5)  # Longer than a lease.
+        client.finish_call()
+        wait_until(lambda: client.call(count_requests_of_stat) == 0)
 
 
 def test_small_tools_do_not_connect(live_store):

@@ -19,8 +19,8 @@ import pytest
 from support.client import Client, call_concurrently
 from support.posix import (KIB, MIB, expect_errno, make_unreadable, map_beyond_end, map_file,
                            open_descriptor, run_in_parallel)
-from support.preload import count_sessions
-from support.system import PRELOAD_PREFIX, pause_process, wait_until
+from support.preload import count_sessions, get_session_address
+from support.system import PRELOAD_PREFIX, pause_process, wait_for_kernel_function, wait_until
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -31,6 +31,7 @@ UNCONNECTED_WRITE_COUNT = 4
 # From src/client/protocol/protocol.h.
 FIRST_SLOT_OFFSET = 64
 SUBMITTED_STATE = 0
+CLIENT_SLEEPING_STATE = 1
 
 
 @pytest.fixture
@@ -378,14 +379,20 @@ def find_session_socket():
 
 
 def close_session_socket():
-    """Closes it as a program with direct system calls would, after a delay."""
-    threading.Timer(0.1, ctypes.CDLL("libc.so.6").close, [find_session_socket()]).start()
+    """Closes it as a program with direct system calls would, once a request waits for its reply."""
+    state = ctypes.c_uint32.from_address(get_session_address() + FIRST_SLOT_OFFSET)
+    descriptor = find_session_socket()
+
+    def close_socket():
+        wait_until(lambda: state.value == CLIENT_SLEEPING_STATE)
+        ctypes.CDLL("libc.so.6").close(descriptor)
+
+    threading.Thread(target=close_socket).start()
 
 
 def submit_last_request_again():
     """Stands for a request that has been queued since the last call."""
-    maps = Path("/proc/self/maps").read_text().splitlines()
-    address = int(next(line for line in maps if "mayfly-session" in line).split("-")[0], 16)
+    address = get_session_address()
     state = ctypes.c_uint32.from_address(address + FIRST_SLOT_OFFSET)
     state.value = SUBMITTED_STATE
     ctypes.c_uint32.from_address(address).value = 1
@@ -412,11 +419,11 @@ def write_twice(descriptor):
 def test_abandoned_request_does_not_follow_later_writes(start_store):
     store = start_store()
     with Client(store.mounts[0], PRELOAD_PREFIX) as client:
-        descriptor = client.call(open_writer)
+        descriptor, client_pid = client.call(open_writer), client.call(os.getpid)
         with pause_process(store.get_node(0)["pid"]):
             client.call(close_session_socket)
             client.start_call(write_twice, descriptor)
-            time.sleep(0.5)
+            wait_for_kernel_function(client_pid, "request_wait_answer|fuse")
         assert client.finish_call() == [(5, 1)] * 2
         wait_until(lambda: count_sessions(store.get_node(0)["pid"]) == 0)
     assert (store.mounts[1] / "file").read_bytes() == b"later"
@@ -439,7 +446,7 @@ def test_flush_waits_for_a_write_in_flight(start_store):
         closer = threading.Thread(target=os.close, args=[receive_duplicate(client, descriptor)])
         with pause_process(paused_pid):
             client.start_call(os.pwrite, descriptor, b"first", 0)
-            wait_until(lambda: "futex" in Path(f"/proc/{client_pid}/wchan").read_text())
+            wait_for_kernel_function(client_pid, "futex")
             time.sleep(0.7)
             closer.start()
             closer.join(0.3)
@@ -458,6 +465,7 @@ def test_write_of_a_killed_process_ends_before_it_is_reaped(start_store, stage):
         with open(receive_duplicate(client, descriptor), "wb", 0) as duplicate:
             with pause_process(daemon_pids[0 if stage == "queued" else 1]):
                 client.start_call(os.pwrite, descriptor, b"first", 0)
+                wait_for_kernel_function(client_pid, "futex")
                 time.sleep(0.2)
                 os.kill(client_pid, signal.SIGKILL)
                 time.sleep(0.3)

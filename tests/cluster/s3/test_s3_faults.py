@@ -13,7 +13,7 @@ from botocore.exceptions import ClientError
 
 from support.s3 import (MIB, PART_SIZE, Upload, begin_put, create_client, expect_error, list_keys,
                         read_object)
-from support.system import wait_until
+from support.system import pause_process, wait_until
 
 BUCKET = "bucket"
 
@@ -75,8 +75,7 @@ def test_unreachable_data_is_a_server_error(start_store):
     keys = [str(index) for index in range(200)]
     for key in keys:
         clients[1].put_object(Bucket=BUCKET, Key=key, Body=key)
-    for rank in (3, 4):
-        store.pause_node(rank)
+    pids = [store.get_node(rank)["pid"] for rank in (3, 4)]
 
     def read_status(key):
         try:
@@ -85,12 +84,10 @@ def test_unreachable_data_is_a_server_error(start_store):
             return error.response["ResponseMetadata"]["HTTPStatusCode"]
         return 200
 
-    with ThreadPoolExecutor(64) as pool:
+    with pause_process(*pids), ThreadPoolExecutor(64) as pool:
         assert set(pool.map(read_status, keys)) - {200} == {503}
-    with expect_error("ServiceUnavailable"):
-        list_keys(clients[0], BUCKET)
-    for rank in (3, 4):
-        store.resume_node(rank)
+        with expect_error("ServiceUnavailable"):
+            list_keys(clients[0], BUCKET)
     store.wait_until_protected(5)
     assert list_keys(clients[0], BUCKET) == (sorted(keys), [])
 

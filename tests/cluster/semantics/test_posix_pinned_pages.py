@@ -115,7 +115,7 @@ def pin_buffer(tmp_path_factory):
         flags = os.O_RDWR | os.O_APPEND
         with open_descriptor(path, flags) as source, ThreadPoolExecutor(1) as pool:
             wait_channel = Path(f"/proc/{pool.submit(threading.get_native_id).result()}/wchan")
-            with pause_process(daemon_pids[0]), pause_process(daemon_pids[1]):
+            with pause_process(*daemon_pids):
                 length = pool.submit(read_vectors, source, vector, 1, ctypes.c_long(0))
                 wait_until(lambda: any(name in wait_channel.read_text()
                                        for name in ("request_wait_answer", "fuse")))

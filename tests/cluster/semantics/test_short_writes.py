@@ -130,7 +130,7 @@ def test_append_after_a_hidden_timeout_fails_once(start_store, mode):
             os.ftruncate(writer, 0)
             append = thread.submit(os.write, writer, data)
             wait_until(lambda: (store.mounts[1] / "log").stat().st_size > 2 * MIB)
-            with pause_process(pids[0]), pause_process(pids[1]):
+            with pause_process(*pids):
                 count = append.result()
             store.wait_until_protected(3)
             return count < len(data)

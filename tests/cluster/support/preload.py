@@ -41,6 +41,11 @@ def count_sessions(pid="self"):
     return Path(f"/proc/{pid}/maps").read_text().count("mayfly-session")
 
 
+def get_session_address():
+    maps = Path("/proc/self/maps").read_text().splitlines()
+    return int(next(line for line in maps if "mayfly-session" in line).split("-")[0], 16)
+
+
 def move_page(source_address, target_address):
     mremap = ctypes.CDLL("libc.so.6").mremap
     mremap.restype = ctypes.c_void_p

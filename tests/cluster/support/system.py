@@ -60,13 +60,20 @@ def stop_process(pid):
 
 
 @contextlib.contextmanager
-def pause_process(pid):
+def pause_process(*pids):
+    """Signals all `pids` before it waits for any, so that no daemon evicts another of them."""
     try:
-        stop_process(pid)
+        signal_processes(pids, signal.SIGSTOP)
+        for pid in pids:
+            stop_process(pid)
         yield
     finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGCONT)
+        signal_processes(pids, signal.SIGCONT)
+
+
+def wait_for_kernel_function(pid, pattern):
+    """Returns once the thread `pid` sleeps in a kernel function whose name matches `pattern`."""
+    wait_until(lambda: re.search(pattern, Path(f"/proc/{pid}/wchan").read_text()))
 
 
 def find_processes(directory):
