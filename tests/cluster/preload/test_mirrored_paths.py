@@ -13,7 +13,7 @@ import pytest
 
 from support.client import Client, write_file
 from support.posix import KERNEL_VERSION, expect_errno
-from support.preload import (FAST_PATH_PREFIX, count_sessions, get_session_address,
+from support.preload import (FAST_PATH_PREFIX, count_sessions, get_region_address,
                              run_without_daemon)
 from support.system import PRELOAD_PREFIX, pause_process, wait_for_kernel_function, wait_until
 
@@ -96,7 +96,8 @@ def test_cached_path_costs_no_request(live_store, client):
 
 def count_requests_of_stat():
     """Counts those through shared memory, which a single thread puts in the first slot."""
-    serial = ctypes.c_uint32.from_address(get_session_address() + FIRST_SERIAL_OFFSET)
+    address = get_region_address("mayfly-session")
+    serial = ctypes.c_uint32.from_address(address + FIRST_SERIAL_OFFSET)
     previous_count = serial.value
     assert previous_count > 0
     os.stat("file")

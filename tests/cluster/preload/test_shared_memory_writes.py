@@ -19,7 +19,7 @@ import pytest
 from support.client import Client, call_concurrently
 from support.posix import (KIB, MIB, expect_errno, make_unreadable, map_beyond_end, map_file,
                            open_descriptor, run_in_parallel)
-from support.preload import count_sessions, get_session_address
+from support.preload import count_sessions, get_region_address
 from support.system import PRELOAD_PREFIX, pause_process, wait_for_kernel_function, wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -380,7 +380,7 @@ def find_session_socket():
 
 def close_session_socket():
     """Closes it as a program with direct system calls would, once a request waits for its reply."""
-    state = ctypes.c_uint32.from_address(get_session_address() + FIRST_SLOT_OFFSET)
+    state = ctypes.c_uint32.from_address(get_region_address("mayfly-session") + FIRST_SLOT_OFFSET)
     descriptor = find_session_socket()
 
     def close_socket():
@@ -392,7 +392,7 @@ def close_session_socket():
 
 def submit_last_request_again():
     """Stands for a request that has been queued since the last call."""
-    address = get_session_address()
+    address = get_region_address("mayfly-session")
     state = ctypes.c_uint32.from_address(address + FIRST_SLOT_OFFSET)
     state.value = SUBMITTED_STATE
     ctypes.c_uint32.from_address(address).value = 1

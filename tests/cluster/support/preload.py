@@ -5,7 +5,6 @@ import ctypes
 import mmap
 import os
 import platform
-import re
 import signal
 import struct
 import subprocess
@@ -23,7 +22,7 @@ FAST_PATH_PREFIX = (*PRELOAD_PREFIX, "env", "MAYFLY_FAST_PATHS=always")
 # and expiry in nanoseconds.
 LEASE_OFFSET = 48 if platform.machine() == "aarch64" else 40
 LEASE_FORMAT = struct.Struct("Qq")
-MREMAP_MAYMOVE_FIXED = 3
+MREMAP_MAYMOVE, MREMAP_FIXED = 1, 2
 
 
 def run_test_program(store, command_prefix, program, test_filter="*"):
@@ -41,17 +40,19 @@ def count_sessions(pid="self"):
     return Path(f"/proc/{pid}/maps").read_text().count("mayfly-session")
 
 
-def get_session_address():
+def get_region_address(name):
     maps = Path("/proc/self/maps").read_text().splitlines()
-    return int(next(line for line in maps if "mayfly-session" in line).split("-")[0], 16)
+    return int(next(line for line in maps if name in line).split("-")[0], 16)
 
 
-def move_page(source_address, target_address):
+def remap_page(address, old_size, flags, target_address=None):
+    """Calls libc's `mremap` directly. An `old_size` of 0 duplicates a shared mapping."""
     mremap = ctypes.CDLL("libc.so.6").mremap
-    mremap.restype = ctypes.c_void_p
-    page_size = ctypes.c_size_t(mmap.PAGESIZE)
-    assert mremap(ctypes.c_void_p(source_address), page_size, page_size, MREMAP_MAYMOVE_FIXED,
-                  ctypes.c_void_p(target_address)) == target_address
+    mremap.restype = ctypes.c_ssize_t
+    result = mremap(ctypes.c_void_p(address), ctypes.c_size_t(old_size),
+                    ctypes.c_size_t(mmap.PAGESIZE), flags, ctypes.c_void_p(target_address))
+    assert result != -1
+    return result
 
 
 @contextlib.contextmanager
@@ -60,22 +61,19 @@ def extend_mirrored_lease(min_expiry_ns):
 
     The daemon must be paused, and must have published an expiry after `min_expiry_ns`.
     """
-    [address] = re.findall(r"^(\w+)-.*mayfly-mirror", Path("/proc/self/maps").read_text(), re.M)
-    header_address = int(address, 16)
-    pages = mmap.mmap(-1, 2 * mmap.PAGESIZE, mmap.MAP_PRIVATE)
-    copy_address = ctypes.addressof(ctypes.c_char.from_buffer(pages))
-    saved_address = copy_address + mmap.PAGESIZE
-    ctypes.memmove(copy_address, header_address, mmap.PAGESIZE)
-    sequence, expiry_ns = LEASE_FORMAT.unpack_from(pages, LEASE_OFFSET)
-    assert expiry_ns > min_expiry_ns, "the reply has not published the lease"
-    LEASE_FORMAT.pack_into(pages, LEASE_OFFSET, sequence, 2**63 - 1)
-    move_page(header_address, saved_address)
-    move_page(copy_address, header_address)
+    address = get_region_address("mayfly-mirror")
+    with mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_SHARED) as copy:
+        copy.write(ctypes.string_at(address, mmap.PAGESIZE))
+        sequence, expiry_ns = LEASE_FORMAT.unpack_from(copy, LEASE_OFFSET)
+        assert expiry_ns > min_expiry_ns, "the reply has not published the lease"
+        LEASE_FORMAT.pack_into(copy, LEASE_OFFSET, sequence, 2**63 - 1)
+        saved_address = remap_page(address, 0, MREMAP_MAYMOVE)
+        copy_address = ctypes.addressof(ctypes.c_char.from_buffer(copy))
+        remap_page(copy_address, 0, MREMAP_MAYMOVE | MREMAP_FIXED, address)
     try:
         yield
     finally:
-        move_page(header_address, copy_address)
-        move_page(saved_address, header_address)
+        remap_page(saved_address, mmap.PAGESIZE, MREMAP_MAYMOVE | MREMAP_FIXED, address)
 
 
 def run_without_daemon(daemon_pid, function, *arguments):
