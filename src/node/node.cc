@@ -138,7 +138,9 @@ InodeHint Node::peek_inode(FileId file) {
     if (store == nullptr) return {};
     const std::optional<Inode> inode = load_record(*store, make_inode_key(file));
     if (!inode || inode->count_links() == 0) return {.is_deleted = true};
-    return inode->writers.empty() ? InodeHint{inode->version} : InodeHint();
+    return {.version = inode->writers.empty() ? std::optional(inode->version) : std::nullopt,
+            .size = inode->size,
+            .local_range = inode->local_range};
   });
 }
 

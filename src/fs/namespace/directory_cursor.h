@@ -24,8 +24,9 @@ struct ListingRange {
 /// new cursor has at most the first four fields set.
 struct DirectoryCursor {
   FileId directory;
-  /// Makes consecutive entries come from many nodes, at the cost of more messages.
-  bool interleaves_nodes = false;
+  /// The listing goes round the nodes, and takes this many shards from each, at least 1. With few,
+  /// consecutive entries come from many nodes, at the cost of more messages.
+  uint32_t shards_per_visit = UINT32_MAX;
   size_t max_bytes = SIZE_MAX;   ///< Bounds the result of a call, which has at least one entry.
   bool is_from_program = false;  ///< See `AttributeReadahead`.
   bool has_started = false;

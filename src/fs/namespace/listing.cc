@@ -76,18 +76,24 @@ struct RangeShards {
   std::optional<uint32_t> next_group;
 };
 
-RangeShards list_range_shards(const View& view, const ListingRange& range, bool interleaves_nodes) {
+RangeShards list_range_shards(const View& view, const ListingRange& range,
+                              uint32_t shards_per_visit) {
   if (!range.first_group) return {range.shards};
   const uint32_t node_count = view.get_node_count();
   const uint64_t shard_count = view.get_shard_count();
+  const uint64_t shards_per_node = divide_rounding_up(shard_count, node_count);
+  const uint64_t visit_size = std::min<uint64_t>(shards_per_visit, shards_per_node);
+  const uint64_t visits_per_group = divide_rounding_up(shards_per_node, visit_size);
   std::vector<ShardId> shards;
   uint32_t group = *range.first_group;
   for (; group < node_count && shards.size() < kShardsPerRange; ++group) {
-    // The first primary of a shard is its index modulo the node count.
-    const uint64_t begin = interleaves_nodes ? group * shard_count / node_count : group;
-    const uint64_t end = interleaves_nodes ? (group + 1) * shard_count / node_count : shard_count;
-    for (uint64_t index = begin; index < end; index += interleaves_nodes ? 1 : node_count) {
-      shards.push_back({static_cast<uint32_t>(index)});
+    for (uint64_t visit = group * visits_per_group; visit < (group + 1) * visits_per_group;
+         ++visit) {
+      // The first primary of a shard is its index modulo the node count.
+      const uint64_t round_begin = visit / node_count * visit_size * node_count;
+      const uint64_t end = std::min(round_begin + visit_size * node_count, shard_count);
+      for (uint64_t index = round_begin + visit % node_count; index < end; index += node_count)
+        shards.push_back({static_cast<uint32_t>(index)});
     }
   }
   return {std::move(shards), group < node_count ? std::optional(group) : std::nullopt};
@@ -109,7 +115,7 @@ RangeShards select_range(const View& view, DirectoryCursor& cursor) {
     const auto selected = std::find_if(ranges.rbegin(), ranges.rend(), may_have_served_shard);
     const bool is_any_served = selected != ranges.rend();
     if (is_any_served) std::iter_swap(selected, ranges.rbegin());
-    RangeShards current = list_range_shards(view, ranges.back(), cursor.interleaves_nodes);
+    RangeShards current = list_range_shards(view, ranges.back(), cursor.shards_per_visit);
     std::vector<ShardId>& shards = current.shards;
     const auto deferred =
         is_any_served ? std::ranges::partition(shards, is_served).begin() : ++shards.begin();
@@ -167,7 +173,7 @@ void start_readahead(Client& client, DirectoryCursor& cursor, std::optional<uint
   const View& view = client.node.get_view();
   for (std::optional<uint32_t> group = first_group; group && range_count > 0; --range_count) {
     const ListingRange range{.first_group = group};
-    RangeShards next = list_range_shards(view, range, cursor.interleaves_nodes);
+    RangeShards next = list_range_shards(view, range, cursor.shards_per_visit);
     group = next.next_group;
     if (range.first_group < cursor.readahead_end_group) continue;
     cursor.readahead_end_group = group.value_or(UINT32_MAX);

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "cluster/placement/chunk_map.h"
+
 namespace mayfly {
 
 /// What a node can tell about an inode without a message, if it is its primary. A change may be in
@@ -10,6 +12,8 @@ namespace mayfly {
 struct InodeHint {
   std::optional<uint64_t> version;  ///< Absent if it is unknown, or the file has a writer.
   bool is_deleted = false;
+  uint64_t size = 0;
+  std::optional<LocalRange> local_range;
 };
 
 }  // namespace mayfly

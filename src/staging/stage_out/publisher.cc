@@ -3,7 +3,8 @@
 namespace mayfly::staging {
 namespace {
 
-constexpr Duration kProgressInterval = 250ms;
+constexpr Duration kMinProgressInterval = 250ms;
+constexpr Duration kCollectionDelayPerNode = 2ms;
 
 /// Repeats `request` until it has an outcome, and revokes `attempt` if that is an error.
 template <typename Request>
@@ -44,6 +45,11 @@ Task<Status> Publisher::confirm_client(Attempt& attempt) {
   co_return attempt.check_active();
 }
 
+Duration Publisher::get_collection_delay(Duration min_delay) const {
+  const uint32_t node_count = environment_.membership.get_view().get_node_count();
+  return std::clamp<Duration>(kCollectionDelayPerNode * node_count, min_delay, 1s);
+}
+
 void Publisher::add_progress(const Attempt& attempt, const Progress& increment) {
   if (unsent_progress_.empty()) environment_.executor.spawn(send_progress_later());
   const std::pair key(attempt.get_job().coordinator, attempt.get_lineage().front());
@@ -51,7 +57,7 @@ void Publisher::add_progress(const Attempt& attempt, const Progress& increment) 
 }
 
 Task<> Publisher::send_progress_later() {
-  co_await sleep_for(kProgressInterval);
+  co_await sleep_for(get_collection_delay(kMinProgressInterval));
   for (const auto& [key, increment] : std::exchange(unsent_progress_, {})) {
     environment_.endpoint.send(key.first, AddProgress{key.second, increment});
   }

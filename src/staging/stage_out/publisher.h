@@ -29,6 +29,11 @@ class Publisher {
   /// Calls `ConfirmClient`. Fails only if `attempt` is cancelled.
   Task<Status> confirm_client(Attempt& attempt);
 
+  /// Returns how long a node may collect what it sends to a coordinator. It is `min_delay` in a
+  /// small store, and grows to 1 s, so that the coordinator's message rate does not follow the node
+  /// count.
+  Duration get_collection_delay(Duration min_delay) const;
+
   /// Accumulates `increment` and sends it soon, unreliably.
   void add_progress(const Attempt& attempt, const Progress& increment);
 

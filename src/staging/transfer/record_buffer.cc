@@ -5,7 +5,7 @@
 namespace mayfly::staging {
 namespace {
 
-constexpr Duration kMaxDelay = 100ms;
+constexpr Duration kMinDelay = 100ms;
 constexpr size_t kMaxGroupBytes = 64 * kKiB;
 /// Without its path and its error.
 constexpr size_t kBytesPerRecord = 256;
@@ -34,8 +34,9 @@ Task<> RecordBuffer::flush_records() {
 
 Task<Status> RecordBuffer::send_groups() {
   while (!events_.empty()) {
-    if (!is_full() && !is_flushing_)
-      co_await group_ready_.wait(attempt_.get_environment().executor.get_time() + kMaxDelay);
+    const TimePoint deadline =
+        attempt_.get_environment().executor.get_time() + publisher_.get_collection_delay(kMinDelay);
+    if (!is_full() && !is_flushing_) co_await group_ready_.wait(deadline);
     std::vector<ReportEvent> group = std::exchange(events_, {});
     byte_count_ = 0;
     group_taken_.notify_all();

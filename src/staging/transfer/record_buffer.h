@@ -13,7 +13,7 @@ class RecordBuffer {
   RecordBuffer(Publisher& publisher, Attempt& attempt)
       : publisher_(publisher), attempt_(attempt), senders_(attempt.get_environment().executor) {}
 
-  /// Publishes `records` within 100 ms if the coordinator has space. Waits while the buffer is
+  /// Publishes `records` within a second if the coordinator has space. Waits while the buffer is
   /// full. Fails only if the attempt is cancelled.
   Task<Status> add_records(std::vector<FileRecord> records);
 

@@ -1,5 +1,7 @@
 #include "staging/transfer/store_directory.h"
 
+#include <bit>
+
 #include "staging/archive/temporary_name.h"
 #include "staging/precopy/hidden_names.h"
 
@@ -69,32 +71,46 @@ Task<Result<Attributes>> StoreDirectory::look_up_source() {
   co_return source;
 }
 
-/// A listing node by node costs a message for each node, and an interleaved one up to a message for
-/// each shard. Each file is copied by its primary, so only the latter keeps all nodes busy with a
-/// large directory.
+/// A listing node by node costs the fewest messages. But each file goes to its primary, so a large
+/// directory keeps all nodes busy only if a visit of a node yields one or two batches. The entries
+/// of the first nodes show how many shards that takes.
 Task<Result<std::vector<DirectoryEntry>>> StoreDirectory::read_first_pages() {
   constexpr size_t kMaxFilesPerNode = 128;
-  constexpr size_t kSampledNodeCount = 8;
+  constexpr size_t kMaxFilesPerVisit = 64;
+  constexpr size_t kMaxUnsampledNodeCount = 8;
   const StagingEnvironment& environment = attempt_.get_environment();
-  const View& view = environment.membership.get_view();
+  const uint32_t node_count = environment.membership.get_view().get_node_count();
+  if (node_count <= kMaxUnsampledNodeCount) {
+    cursor_.shards_per_visit = 1;
+    co_return co_await file_system_.read_directory(cursor_);
+  }
+  const size_t shards_per_node = divide_rounding_up(environment.layout.shard_count, node_count);
   std::vector<DirectoryEntry> entries;
-  std::map<NodeId, size_t> file_counts;
-  cursor_.interleaves_nodes = view.get_node_count() <= kSampledNodeCount;
-  while (!cursor_.interleaves_nodes) {
-    if (entries.size() >= kSampledNodeCount * kMaxFilesPerNode) co_return entries;
+  std::map<uint32_t, size_t> file_counts;  // By the first primary.
+  size_t max_count = 0;
+  const auto get_shards_per_visit = [&] {
+    return static_cast<uint32_t>(shards_per_node * kMaxFilesPerVisit / max_count);
+  };
+  Status status;
+  do {
     Result<std::vector<DirectoryEntry>> page = co_await file_system_.read_directory(cursor_);
-    if (!page && entries.empty()) co_return page;
-    if (!page) listing_status_ = page.get_error();
-    if (!page || page->empty()) co_return entries;
-    bool is_large = false;
+    if (!page) status = page.get_error();
+    if (!page) break;
     for (DirectoryEntry& entry : *page) {
       const ShardId shard = environment.layout.get_entry_shard(cursor_.directory, entry.name);
-      is_large |= ++file_counts[view.get_assignment(shard).primary.node] > kMaxFilesPerNode;
-      entries.push_back(std::move(entry));
+      max_count = std::max(max_count, ++file_counts[shard.value % node_count]);
+      if (max_count <= kMaxFilesPerNode) entries.push_back(std::move(entry));
     }
-    if (is_large) cursor_ = {.directory = cursor_.directory, .interleaves_nodes = true};
+  } while (!cursor_.remaining.empty() && cursor_.remaining.back().first_group == 0 &&
+           (max_count <= kMaxFilesPerNode || get_shards_per_visit() > 1));
+  if (max_count > kMaxFilesPerNode) {
+    cursor_ = {.directory = cursor_.directory,
+               .shards_per_visit = std::max(1U, std::bit_floor(get_shards_per_visit()))};
+    co_return co_await file_system_.read_directory(cursor_);
   }
-  co_return co_await file_system_.read_directory(cursor_);
+  if (entries.empty()) CO_RETURN_IF_ERROR(status);
+  listing_status_ = status;
+  co_return entries;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> StoreDirectory::read_source_page() {

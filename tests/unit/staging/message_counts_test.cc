@@ -152,5 +152,34 @@ TEST(MessageCountTest, StageOutOfALargeDirectoryBeginsOnAllNodes) {
   EXPECT_GT(early_nodes.size(), kCountedNodeCount * 3 / 4);
 }
 
+TEST(MessageCountTest, EveryOrderOfAListingHasEachEntryOnce) {
+  StagingCluster cluster(kCountedNodeCount, 1, {}, /*shards_per_node=*/30);
+  FileSystem& file_system = cluster.get_file_system();
+  const auto files = write_on_all_nodes(cluster, overwrite_store_file, "/", "");
+  for (const uint32_t shards_per_visit : {1U, 4U, 16U, 29U, 30U, UINT32_MAX}) {
+    DirectoryCursor cursor{.directory = kRootDirectory, .shards_per_visit = shards_per_visit};
+    std::multiset<std::string> names;
+    for (size_t old_size = SIZE_MAX; std::exchange(old_size, names.size()) != names.size();) {
+      const auto page = cluster.run_task(file_system.read_directory(cursor));
+      ASSERT_TRUE(page);
+      for (const DirectoryEntry& entry : *page) names.insert(entry.name);
+    }
+    EXPECT_TRUE(std::ranges::equal(names, std::views::keys(files))) << shards_per_visit;
+  }
+}
+
+TEST(MessageCountTest, ListingOfALargeDirectoryFetchesABatchWithEachMessage) {
+  constexpr uint32_t kNodeCount = 48;
+  constexpr size_t kFileCount = size_t{130} * kNodeCount;
+  StagingCluster cluster(kNodeCount, 1, {}, /*shards_per_node=*/64);
+  EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), "/data")));
+  write_on_all_nodes(cluster, overwrite_store_file, "/data", "1", kFileCount);
+  MessageCounter counter(cluster);
+  EXPECT_TRUE(check_success(cluster.stage_out()));
+  EXPECT_EQ(cluster.get_output().size(), kFileCount);
+  // Four visits, the sample, the final comparison, and pages that the small cache has evicted.
+  EXPECT_LE(counter.get_request_count<ListShards>(), 10 * kNodeCount);
+}
+
 }  // namespace
 }  // namespace mayfly
