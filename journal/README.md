@@ -31,7 +31,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Before Linux 6.6, a shared mapping that the preload library cannot serve gives `ENODEV`](bugs/client-bypassed-mmap-gives-enodev.md)
 - [Under the preload library, a FIFO in the store sends no `SIGIO`](bugs/client-fifo-sends-no-sigio.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
-- [A killed preloaded mapper goes unnoticed if its pages were written back and its node has another writer](bugs/client-killed-mapper-beside-writer-is-missed.md)
+- [A killed preloaded mapper goes unnoticed if its pages were written back and its node has another mapper](bugs/client-killed-mapper-beside-writer-is-missed.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
 - [Up to 256 MiB of lent pages count as each large reader's memory](bugs/client-lent-pages-count-as-worker-memory.md)
@@ -374,6 +374,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The daemon read an invalid `bool` from a client's memory](bugs/client-invalid-bool.md)
 - [The kernel reported wrong names after a process's own `rename`, `unlink` or `rmdir`](bugs/client-kernel-names-stale.md)
 - [A killed child that had mapped an inherited descriptor left a half file that counted as closed](bugs/client-killed-child-mapper.md)
+- [The death of a child that had mapped an inherited descriptor went unnoticed](bugs/client-killed-child-with-own-mapping-is-missed.md)
 - [The death of a writer with only a mapping went unseen if it had just started threads](bugs/client-killed-mapper-is-reaped-early.md)
 - [Before Linux 6.15, the half file of a killed preloaded mapper counted as complete](bugs/client-killed-preloaded-mapper.md)
 - [A killed child of `fork` and `exec` can make its parent's complete mapped file partial](bugs/client-killed-subprocess-of-mapper.md)
@@ -388,6 +389,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [io_uring reads failed if liburing arrived with a plug-in](bugs/client-liburing-loaded-later.md)
 - [An appending `writev` of many buffers was torn whenever the preload library left it to FUSE](bugs/client-long-writev.md)
 - [The death of a mapper whose main thread has exited goes unnoticed](bugs/client-mapper-without-main-thread.md)
+- [`mprotect`, or `munmap` of one page, hid the death of a preloaded mapper](bugs/client-mapping-reports-miss-mprotect.md)
 - [After an eviction, `pread` returned bytes that the same process had overwritten](bugs/client-mirror-hides-own-writes.md)
 - [`mmap` gave `ENFILE` while another thread forked](bugs/client-mmap-fails-beside-move.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
@@ -417,6 +419,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Repeating a revoked shared `flock` succeeded beside another node's exclusive lock](bugs/client-revoked-lock-granted-again.md)
 - [A preloaded `pwritev2` with `RWF_APPEND` overwrote other nodes' records](bugs/client-rwf-append.md)
 - [A second mapping of a file hid the death of the process that had mapped it first](bugs/client-second-mapper-hides-killed-writer.md)
+- [A second mapping of a killed process hid the stores of its first](bugs/client-second-mapping-hides-killed-mapper.md)
 - [A preloaded `sendfile` was not as current as `read`](bugs/client-sendfile-stale.md)
 - [A parent and its child that read one descriptor got some records twice and others never](bugs/client-shared-offset-duplicates-records.md)
 - [A follower read NUL bytes from a log that a parent and its child wrote through one descriptor](bugs/client-shared-offset-follower-reads-nul.md)

@@ -142,6 +142,17 @@ worker had yet to write. So the file counts as closed, and keeps a warning until
 | A process outside the daemon's PID namespace | Its requests have thread 0, and nothing else in them shows a signal. Refusing its writes with `EPERM` was built and removed: it broke a daemon in one container that serves programs in another, to detect what no other file system detects. Its file has exactly the acknowledged bytes |
 | `worker \| gzip > f` | Nothing is owed. `gzip` reads an end of file and closes a valid file, and no file system can know that more was meant. The shell can, with `pipefail` |
 
+## Whose stores a writeback has
+
+A mapper that is killed after its pages were written back sends no request at its death. So the daemon must know who has stored.
+
+| A writeback belongs to | Outcome |
+|---|---|
+| Every process with a mapping | Removed. A terminated reader failed another process's complete result |
+| The opener of the file's handles, if there is only one | Removed. It missed a child with an inherited descriptor, and any mapper beside an idle opener |
+| The only process that reports a writable mapping | **Chosen.** Together with exact reports, 10 of 10 kinds of death in `test_killed_mappers.py` are seen. Before, 0 were with `SIGTERM` and 2 with `SIGKILL` |
+| The process whose page table has the dirty bit | Not built. The kernel clears that bit before the request, and every page of a new mapping counts as soft-dirty |
+
 ## A partial file that a restart published
 
 A commit saves the results with an unconfirmed close, because the program may rely on them. If COMMAND then failed,

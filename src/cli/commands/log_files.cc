@@ -11,6 +11,7 @@
 #include <fmt/format.h>
 
 #include "daemon/processes.h"
+#include "frontend/fuse/inspection/process_probe.h"
 
 namespace mayfly {
 namespace {
@@ -37,11 +38,15 @@ std::set<std::string> list_write_only_targets(pid_t process) {
 
 bool is_pipe(const std::string& target) { return target.starts_with("pipe:"); }
 
-/// Adds what the programs write whose standard input is a pipe in `targets`, transitively.
-void add_pipeline_outputs(std::set<std::string>& targets) {
+/// Adds what the programs of `sessions` write whose standard input is a pipe in `targets`,
+/// transitively.
+void add_pipeline_outputs(std::set<std::string>& targets, const std::set<pid_t>& sessions) {
   std::multimap<std::string, pid_t> readers;
-  for (const pid_t process : list_processes())
-    readers.emplace(read_descriptor_target(process, STDIN_FILENO), process);
+  for (const pid_t process : list_processes()) {
+    // /proc would wait for an `execve` that is closing a descriptor of a paused mount.
+    if (sessions.contains(::getsid(process)) && read_thread_state(process) == ThreadState::kRunning)
+      readers.emplace(read_descriptor_target(process, STDIN_FILENO), process);
+  }
   // The shell passes its own descriptors to every program of a pipeline.
   const std::set<std::string> inherited_targets = list_write_only_targets(::getpid());
   std::vector<std::string> pending(targets.begin(), targets.end());
@@ -62,11 +67,13 @@ void add_pipeline_outputs(std::set<std::string>& targets) {
 
 std::vector<std::string> list_log_files() {
   std::set<std::string> targets;
+  std::set<pid_t> sessions;
   for (pid_t process = ::getpid(); process > 0; process = read_parent_process_id(process)) {
+    sessions.insert(::getsid(process));
     targets.insert(read_descriptor_target(process, STDOUT_FILENO));
     targets.insert(read_descriptor_target(process, STDERR_FILENO));
   }
-  if (std::ranges::any_of(targets, is_pipe)) add_pipeline_outputs(targets);
+  if (std::ranges::any_of(targets, is_pipe)) add_pipeline_outputs(targets, sessions);
   std::erase_if(targets, [](const std::string& target) { return !target.starts_with('/'); });
   return {targets.begin(), targets.end()};
 }

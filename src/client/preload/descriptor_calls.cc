@@ -223,8 +223,10 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       return map_with_system_call({std::bit_cast<void*>(values[0]), static_cast<size_t>(values[1]),
                                    get_integer(2), get_integer(3), get_integer(4), values[5]});
     case SYS_munmap:
-      prepare_unmapping(std::bit_cast<void*>(values[0]), values[1]);
-      break;
+      return run_unmapping(std::bit_cast<void*>(values[0]), values[1], forward);
+    case SYS_mprotect:
+      return finish_protection_change(forward(), std::bit_cast<void*>(values[0]), values[1],
+                                      get_integer(2));
     case SYS_io_submit:
       if (!revalidate_for_reads(get_integer(1), std::bit_cast<iocb**>(values[2]))) return -1;
       break;

@@ -5,6 +5,7 @@
 
 #include "client/preload/mapping_calls.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -68,6 +69,16 @@ bool is_fuse_descriptor(int descriptor) {
   return is_fuse;
 }
 
+bool is_read_write_descriptor(int descriptor) {
+  return (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR;
+}
+
+void add_writable_mapping(const void* address, size_t length, client::InodeIdentity file) {
+  record_shared_mapping(address, length);
+  track_writable_mapping(address, length, file);
+  report_writable_mapping(address, length, file);
+}
+
 /// `map_descriptor` makes the call of `request` with another descriptor.
 void* create_mapping(const MappingRequest& request, auto map_descriptor) {
   const int descriptor = request.descriptor;
@@ -75,7 +86,8 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
     errno = kProbeError;
     return MAP_FAILED;
   }
-  if ((request.flags & MAP_FIXED) != 0) withdraw_mapping_reports(request.address, request.length);
+  std::optional<MappingWithdrawal> withdrawal;
+  if ((request.flags & MAP_FIXED) != 0) withdrawal.emplace(request.address, request.length);
   if ((request.flags & MAP_ANONYMOUS) != 0 || descriptor < 0) return map_descriptor(descriptor);
   const std::optional<client::InodeIdentity> file = client::identify_store_file(descriptor);
   if (!file || file->type != S_IFREG) {
@@ -88,10 +100,11 @@ void* create_mapping(const MappingRequest& request, auto map_descriptor) {
   void* const result = map_cached_descriptor(descriptor, map_descriptor);
   if (result == MAP_FAILED) return result;
   start_mapping_readahead(result, request.length, request.offset);
-  if ((request.protection & PROT_WRITE) != 0 && (request.flags & MAP_SHARED) != 0) {
-    record_shared_mapping(result, request.length);
-    track_writable_mapping(result, request.length, *file);
-    report_writable_mapping(result, request.length, *file);
+  if ((request.flags & MAP_SHARED) == 0) return result;
+  if ((request.protection & PROT_WRITE) != 0) {
+    add_writable_mapping(result, request.length, *file);
+  } else if (is_read_write_descriptor(descriptor)) {
+    record_protected_mapping(result, request.length, *file);
   }
   return result;
 }
@@ -121,8 +134,14 @@ bool is_mmap_intercepted() {
 
 void prepare_unmapping(const void* address, size_t length) {
   record_mapping_usage(address, length);
-  withdraw_mapping_reports(address, length);
   write_back_mappings(address, length);
+}
+
+long finish_protection_change(long result, const void* address, size_t length, int protection) {
+  if (result != 0 || (protection & PROT_WRITE) == 0) return result;
+  while (const std::optional<ProtectedMapping> mapping = take_protected_mapping(address, length))
+    add_writable_mapping(mapping->address, mapping->length, mapping->file);
+  return result;
 }
 
 long map_with_system_call(const MappingRequest& request) {
@@ -154,8 +173,12 @@ MAYFLY_INTERPOSE(void*, mremap, void* address, size_t length, size_t new_length,
 }
 
 MAYFLY_INTERPOSE(int, munmap, void* address, size_t length) {
-  prepare_unmapping(address, length);
-  return next_munmap(address, length);
+  return run_unmapping(address, length, [&] { return next_munmap(address, length); });
+}
+
+MAYFLY_INTERPOSE(int, mprotect, void* address, size_t length, int protection) {
+  const int result = next_mprotect(address, length, protection);
+  return static_cast<int>(finish_protection_change(result, address, length, protection));
 }
 
 MAYFLY_INTERPOSE(void, _exit, int status) {

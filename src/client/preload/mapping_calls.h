@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include "client/preload/mapping_reports.h"
+
 namespace mayfly::preload {
 
 /// The arguments of `mmap`.
@@ -20,6 +22,16 @@ bool is_mmap_intercepted();
 
 /// Precedes a `munmap`. It keeps errno.
 void prepare_unmapping(const void* address, size_t length);
+
+/// Returns `unmap()`, which is the `munmap` of the range.
+auto run_unmapping(const void* address, size_t length, auto unmap) {
+  const MappingWithdrawal withdrawal(address, length);
+  prepare_unmapping(address, length);
+  return unmap();
+}
+
+/// Follows an `mprotect`, and returns its `result`. It keeps errno.
+long finish_protection_change(long result, const void* address, size_t length, int protection);
 
 /// Precedes the end of the process. It keeps errno.
 void prepare_exit();

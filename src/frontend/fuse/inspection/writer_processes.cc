@@ -50,6 +50,13 @@ Task<> WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFile
   }
 }
 
+void WriterProcesses::ClientSession::add_unsettled_file(FileId file) {
+  // This bounds the set by the table's size.
+  if (unsettled_files.size() >= 2 * std::size(mapped_files->files))
+    absl::erase_if(unsettled_files, [&](FileId other) { return !mapped_files->contains(other); });
+  unsettled_files.insert(file);
+}
+
 void WriterProcesses::record_client_flush(FileId file, pid_t process, ThreadState state) {
   const auto found = sessions_.find(process);
   if (found == sessions_.end()) return;
@@ -58,12 +65,7 @@ void WriterProcesses::record_client_flush(FileId file, pid_t process, ThreadStat
     session.exit_state = state;
     session.unsettled_files.erase(file);
   } else if (session.mapped_files->contains(file)) {
-    // This bounds the set by the table's size.
-    if (session.unsettled_files.size() >= 2 * std::size(session.mapped_files->files)) {
-      absl::erase_if(session.unsettled_files,
-                     [&](FileId other) { return !session.mapped_files->contains(other); });
-    }
-    session.unsettled_files.insert(file);
+    session.add_unsettled_file(file);
   }
 }
 
@@ -108,16 +110,60 @@ ThreadState WriterProcesses::take_ended_clients(FileId file) {
   return worst_state;
 }
 
-Task<ThreadState> WriterProcesses::take_killed_opener(FileHandle handle) {
-  const Handle* const found = find_handle(handle);
-  if (found == nullptr || !found->is_mappable) co_return ThreadState::kUnknown;
-  const auto is_sibling = [&](const Handle* other) {
-    return other != found && other->is_mappable && other->opener == found->opener;
+bool WriterProcesses::has_reported_mapping(FileId file, pid_t process) const {
+  const auto session = sessions_.find(process);
+  return session != sessions_.end() && session->second.mapped_files->contains(file);
+}
+
+/// Returns the client that reports a mapping of `file`, unless another process may have one too.
+std::optional<pid_t> WriterProcesses::find_only_mapper(FileId file) {
+  std::optional<pid_t> mapper;
+  for (const auto& [process, session] : sessions_) {
+    if (session.mapped_files->contains(file) && std::exchange(mapper, process)) return std::nullopt;
+  }
+  const auto is_other_mapper = [&](const Handle* handle) {
+    if (!handle->is_mappable || handle->opener == mapper) return false;
+    const auto session = sessions_.find(handle->opener);
+    if (session == sessions_.end()) return !handle->has_preloaded_opener;
+    return !session->second.mapped_files->contains(FileId{0});  // A full table may omit mappings.
   };
-  if (std::ranges::any_of(get_handles(found->file), is_sibling)) co_return ThreadState::kUnknown;
-  const bool has_stored = found->has_unsynced_own_writeback;
-  const ThreadState state = co_await take_killed_client(found->file, found->opener);
-  co_return has_stored ? state : ThreadState::kUnknown;
+  return std::ranges::any_of(get_handles(file), is_other_mapper) ? std::nullopt : mapper;
+}
+
+std::vector<pid_t> WriterProcesses::list_storing_clients(FileId file) const {
+  std::vector<pid_t> processes;
+  for (auto client = storing_clients_.lower_bound({file, 0});
+       client != storing_clients_.end() && client->first == file; ++client) {
+    processes.push_back(client->second);
+  }
+  return processes;
+}
+
+void WriterProcesses::forget_storing_clients(FileId file) {
+  for (const pid_t process : list_storing_clients(file)) storing_clients_.erase({file, process});
+}
+
+Task<ThreadState> WriterProcesses::settle_mappers(FileHandle handle) {
+  ThreadState worst_state = ThreadState::kUnknown;
+  const Handle* const found = find_handle(handle);
+  if (found == nullptr || !found->is_mappable) co_return worst_state;
+  const FileId file = found->file;
+  const pid_t opener = found->opener;
+  const auto is_sibling = [&](const Handle* other) {
+    return other != found && other->is_mappable && other->opener == opener;
+  };
+  const bool settles_opener = std::ranges::none_of(get_handles(file), is_sibling) &&
+                              !storing_clients_.contains({file, opener});
+  for (const pid_t process : list_storing_clients(file)) {
+    const ThreadState state = co_await take_killed_client(file, process);
+    worst_state = std::max(worst_state, state);
+    // The session may have ended, with a kill, after that probe.
+    if (is_killed(state) ||
+        (!has_reported_mapping(file, process) && !killed_clients_.contains({file, process})))
+      storing_clients_.erase({file, process});
+  }
+  if (settles_opener) co_await take_killed_client(file, opener);
+  co_return worst_state;
 }
 
 /// Returns false unless the session of `process` reports a mapping of the file of `handle`.
@@ -139,8 +185,10 @@ Task<bool> WriterProcesses::try_add_reported_mapper(FileHandle handle, pid_t pro
   co_return true;
 }
 
-Task<> WriterProcesses::add_handle(KernelFile file, pid_t thread) {
-  Handle handle{.file = file.id, .is_mappable = file.is_read_write};
+Task<> WriterProcesses::add_handle(KernelFile file, pid_t thread, bool has_preloaded_opener) {
+  Handle handle{.file = file.id,
+                .is_mappable = file.is_read_write,
+                .has_preloaded_opener = has_preloaded_opener};
   handle.opener = co_await probe_.get_process_id(thread);
   co_await RunUnlocked([&] { handle.last_process_id = read_last_process_id(); });
   // Its data may be in a buffer when it dies.
@@ -156,7 +204,10 @@ void WriterProcesses::record_emptying(FileHandle handle) {
 
 ThreadState WriterProcesses::remove_handle(FileId file, FileHandle handle) {
   file_handles_.erase({file, handle});
-  if (!killed_clients_.empty() && get_handles(file).empty()) take_ended_clients(file);
+  if (get_handles(file).empty()) {
+    take_ended_clients(file);
+    forget_storing_clients(file);
+  }
   const auto removed = handles_.extract(handle);
   if (!removed) return ThreadState::kUnknown;
   for (auto& [process, mapper] : removed.mapped().mappers) {
@@ -191,13 +242,13 @@ void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(han
 
 void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
   record_write_of_opener(handle);
-  std::vector<Handle*> handles = get_handles(file);
-  std::erase_if(handles, [](const Handle* other) { return !other->is_mappable; });
-  const bool has_one_opener = std::ranges::all_of(
-      handles, [&](const Handle* other) { return other->opener == handles.front()->opener; });
-  for (Handle* const other : handles) {
-    other->has_writeback = other->has_unsynced_writeback = true;
-    other->has_unsynced_own_writeback |= has_one_opener;
+  if (find_handle(handle) == nullptr) return;
+  for (Handle* const other : get_handles(file)) {
+    if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
+  }
+  if (const std::optional<pid_t> process = find_only_mapper(file)) {
+    storing_clients_.emplace(file, *process);
+    sessions_.at(*process).add_unsettled_file(file);
   }
 }
 
@@ -210,8 +261,8 @@ void WriterProcesses::record_sync(FileId file) {
   for (Handle* const handle : get_handles(file)) {
     for (auto& [process, writer] : handle->writers) writer.is_synced = true;
     handle->is_unwritten = handle->has_unsynced_writeback = false;
-    handle->has_unsynced_own_writeback = false;
   }
+  forget_storing_clients(file);
 }
 
 auto WriterProcesses::record_flush(Handle& handle, pid_t process, ThreadState state) -> Flush {
@@ -219,6 +270,8 @@ auto WriterProcesses::record_flush(Handle& handle, pid_t process, ThreadState st
   handle.has_opener_closed |= process == handle.opener;
   // Any holder may have stored into a mapping. But pools terminate their idle workers.
   bool is_writer = handle.has_unsynced_writeback && state == ThreadState::kCrashed;
+  is_writer |= is_killed(state) && storing_clients_.contains({handle.file, process}) &&
+               has_reported_mapping(handle.file, process);
   bool is_synced = !handle.has_unsynced_writeback;
   if (writer != handle.writers.end()) {
     is_writer = true;

@@ -46,7 +46,7 @@ class WriterProcesses {
   void add_mapped_files(pid_t process, const ipc::MappedFileTable& table);
   Task<> remove_mapped_files(pid_t process, const ipc::MappedFileTable& table);
 
-  Task<> add_handle(KernelFile file, pid_t thread);
+  Task<> add_handle(KernelFile file, pid_t thread, bool has_preloaded_opener);
 
   /// Records that the process that opened `handle` has created or truncated the file.
   void record_emptying(FileHandle handle);
@@ -81,8 +81,9 @@ class WriterProcesses {
   Task<ThreadState> take_killed_mapper(FileId file);
 
   /// Precedes `remove_handle`. The writebacks of a mapping precede the release of its handle, so
-  /// later ones are not those of its dead opener. Returns a killed state if earlier ones must be.
-  Task<ThreadState> take_killed_opener(FileHandle handle);
+  /// later ones are not those of its dead opener. Returns a killed state if a process has died with
+  /// a mapping of the file, and earlier writebacks must be its own.
+  Task<ThreadState> settle_mappers(FileHandle handle);
 
   /// Returns whether /proc shows a known user of a mapping of `file` waiting for its writeback.
   Task<bool> is_writeback_awaited(FileId file);
@@ -97,15 +98,15 @@ class WriterProcesses {
   struct Handle {
     FileId file;
     bool is_mappable = false;
+    bool has_preloaded_opener = false;  ///< Its session, if it has one, reports its mappings.
     pid_t opener = 0;
     pid_t last_process_id = 0;  ///< See `HolderSearch`.
     absl::flat_hash_map<pid_t, Writer> writers;
     absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
     bool is_unwritten = false;   ///< The open emptied the file, and no write or fsync has followed.
     bool has_writeback = false;  ///< Of the file.
-    bool has_unsynced_writeback = false;      ///< Of the file.
-    bool has_unsynced_own_writeback = false;  ///< No other process had opened it with O_RDWR.
-    bool has_opener_closed = false;           ///< Any descriptor. Until then it has one.
+    bool has_unsynced_writeback = false;               ///< Of the file.
+    bool has_opener_closed = false;                    ///< Any descriptor. Until then it has one.
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
   };
 
@@ -113,16 +114,21 @@ class WriterProcesses {
     const ipc::MappedFileTable* mapped_files = nullptr;
     std::shared_ptr<const MapperProbe> mapper;       ///< An `execve` ends the session too.
     ThreadState exit_state = ThreadState::kUnknown;  ///< As a FLUSH has shown it.
-    /// The mapped files of which the process has closed a descriptor, until its end has been judged
-    /// for them. The FLUSH of its exit does that for the others.
+    /// The mapped files of which the process has closed a descriptor or is a storing client, until
+    /// its end has been judged for them. The FLUSH of its exit does that for the others.
     absl::flat_hash_set<FileId> unsettled_files;
 
+    void add_unsettled_file(FileId file);
     bool has_unsettled_mapping(FileId file) const {
       return mapped_files->contains(file) && mapped_files->is_ending == 0 &&
              unsettled_files.contains(file);
     }
   };
 
+  bool has_reported_mapping(FileId file, pid_t process) const;
+  std::optional<pid_t> find_only_mapper(FileId file);
+  std::vector<pid_t> list_storing_clients(FileId file) const;
+  void forget_storing_clients(FileId file);
   void record_client_flush(FileId file, pid_t process, ThreadState state);
   ClientSession* find_session(pid_t process, const ipc::MappedFileTable* table);
   Task<ThreadState> read_client_state(FileId file, pid_t process);
@@ -131,7 +137,7 @@ class WriterProcesses {
 
   Task<bool> try_add_reported_mapper(FileHandle handle, pid_t process);
   std::vector<Handle*> get_handles(FileId file);
-  static Flush record_flush(Handle& handle, pid_t process, ThreadState state);
+  Flush record_flush(Handle& handle, pid_t process, ThreadState state);
   /// `thread` is 0 if `process` is exiting.
   Task<FileHolder> find_holder(const Handle& handle, pid_t process, pid_t thread);
   Task<> add_mapper(FileHandle handle, pid_t process);
@@ -144,6 +150,8 @@ class WriterProcesses {
   absl::flat_hash_map<FileHandle, Handle> handles_;
   absl::btree_set<std::pair<FileId, FileHandle>> file_handles_;
   absl::flat_hash_map<pid_t, ClientSession> sessions_;
+  /// The clients that were the only mapper of the file at a writeback that no sync has followed.
+  absl::btree_set<std::pair<FileId, pid_t>> storing_clients_;
   /// The killed clients whose sessions have ended, and whose writebacks may still arrive.
   absl::btree_map<std::pair<FileId, pid_t>, ThreadState> killed_clients_;
   /// The handles of a process share one, since it has a descriptor.

@@ -260,9 +260,9 @@ Task<Status> FileOperations::release_file(fuse_file_info info) {
   }
   append_modes_.erase(append_modes_.lower_bound({info.fh, 0}),
                       append_modes_.lower_bound({info.fh + 1, 0}));
-  const ThreadState opener_state = co_await writers_.take_killed_opener(file.handle);
+  const ThreadState mapper_state = co_await writers_.settle_mappers(file.handle);
   const ThreadState holder_state =
-      std::max(opener_state, writers_.remove_handle(file.id, file.handle));
+      std::max(mapper_state, writers_.remove_handle(file.id, file.handle));
   if (is_killed(holder_state)) co_await mark_killed_writer(file, holder_state);
   co_await locks_.discard_fenced_stores(file);
   const Status closed = co_await file_system_.close_file(file.handle);
@@ -356,7 +356,8 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
     added = co_await file_system_.update_mounts(file.id, MountAction::kAnnounceWriter);
   }
   if (write_calls_ != nullptr) write_calls_->add_handle(file, opened.attributes.size, is_empty);
-  if (added && file.is_writable) co_await writers_.add_handle(file, caller.thread);
+  if (added && file.is_writable)
+    co_await writers_.add_handle(file, caller.thread, is_requested_direct);
   if (has_emptied_file) writers_.record_emptying(file.handle);
   // The kernel refuses to map a direct descriptor, or drops all pages first.
   if (added && file.is_for_mapping)
