@@ -135,7 +135,7 @@ class VersionReader {
   std::optional<RangeReader> reader_;
 };
 
-class ArchiveSource final : public ImportSource {
+class ArchiveSource final : public SharedSource {
  public:
   explicit ArchiveSource(const StagingEnvironment& environment)
       : environment_(environment),
@@ -186,14 +186,22 @@ class ArchiveSource final : public ImportSource {
     co_return co_await read_pieces(reader, promotion.get_token(), on_blocks);
   }
 
+  Task<Result<uint64_t>> read_for_peer(SourceFile file, uint64_t begin, uint64_t end,
+                                       BlockHandler on_blocks) override {
+    VersionReader reader(environment_.archive, std::move(file), {begin, end}, kMaxIoSize);
+    CO_RETURN_IF_ERROR(co_await read_pieces(reader, {}, on_blocks, ArchivePriority::kForeground));
+    co_return reader.get_hole_end();
+  }
+
  private:
   Task<Status> read_pieces(VersionReader& reader, std::stop_token promotion,
-                           const BlockHandler& on_blocks) {
+                           const BlockHandler& on_blocks,
+                           ArchivePriority priority = ArchivePriority::kBackground) {
     Status status;
     while (status && reader.get_max_piece_length() > 0) {
       Result<BlockList> blocks = co_await environment_.throttle.run_function(
-          {ArchivePriority::kBackground, reader.get_max_piece_length()},
-          [&] { return reader.read_piece(); }, promotion);
+          {priority, reader.get_max_piece_length()}, [&] { return reader.read_piece(); },
+          promotion);
       if (!blocks) status = make_source_error(blocks.get_error());
       if (blocks && !blocks->empty()) status = co_await on_blocks(*std::move(blocks));
     }
@@ -259,7 +267,7 @@ std::string encode_source_filter(const Transfer& transfer) {
       .bytes;
 }
 
-std::unique_ptr<ImportSource> create_archive_source(const StagingEnvironment& environment) {
+std::unique_ptr<SharedSource> create_archive_source(const StagingEnvironment& environment) {
   return std::make_unique<ArchiveSource>(environment);
 }
 

@@ -86,6 +86,30 @@ Task<Status> Attempt::change_name(Task<Status> change) {
   co_return status;
 }
 
+Task<Status> Attempt::close_handle(FileHandle handle) {
+  if (handles_.erase(handle) == 0) co_return Error{ECANCELED};
+  ++store_change_count_;
+  const std::shared_ptr<FileSystem> file_system = file_system_.lock();
+  const Status status = co_await file_system->close_file(handle);
+  --store_change_count_;
+  co_return status;
+}
+
+Task<> Attempt::abandon_stage_in() {
+  mark_revoked();
+  const bool keeps_handles = is_bug_planted("abandoned_attempt_keeps_handles") ||
+                             is_bug_planted("abandoned_attempt_changes_store");
+  while (true) {
+    if (name_change_count_ + store_change_count_ != 0) {
+      co_await sleep_for(kCancellationPollInterval);
+    } else if (!handles_.empty() && !keeps_handles) {
+      std::ignore = co_await close_handle(*handles_.begin());
+    } else {
+      co_return mark_abandoned();
+    }
+  }
+}
+
 // A `kArchiveFault`, which may come from another node, has its errno value only as text.
 bool is_space_fault(const Error& error) {
   return error.code == kArchiveFault && (error.message.ends_with(Error{ENOSPC}.to_string()) ||

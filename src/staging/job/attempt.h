@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
+#include "base/planted_bug.h"
 #include "staging/archive/change_fence.h"
 #include "staging/transfer/environment.h"
 #include "staging/transfer/messages.h"
@@ -17,6 +19,16 @@ bool is_node_available(const Membership& membership);
 /// Returns the nodes that take part in jobs, in rank order: the members, or the sole survivor.
 std::vector<NodeId> get_participants(const StagingEnvironment& environment);
 bool is_participant(const StagingEnvironment& environment, NodeId node);
+
+/// What decides whether another node takes over an attempt. See staging/transfer/takeover.h.
+struct TakeoverState {
+  uint32_t earlier_takeover_count = 0;  ///< Of the same work, after it had started.
+  std::optional<NodeId> first_node;     ///< The first that has handed the work over.
+  uint64_t start_tick = 0;
+  uint64_t progress_tick = 0;     ///< When `progress_count` was last found changed.
+  uint64_t progress_count = 0;    ///< An earlier result of `Attempt::get_progress_count`.
+  size_t listing_call_count = 0;  ///< The pending archive calls of a stage-in's directories.
+};
 
 /// An attempt that runs on this node, bound to the lease id that the node had when it started.
 class Attempt : public ListHook {
@@ -56,6 +68,7 @@ class Attempt : public ListHook {
     auto call = [this, function = std::move(function)]() mutable {
       const ChangeFence::Scope scope(change_fence_.get());
       auto value = function(environment_.archive);
+      count_progress();
       if constexpr (kIsResult<decltype(value)>) {
         if (!value) value = classify_error(value.get_error());
       }
@@ -109,6 +122,39 @@ class Attempt : public ListHook {
   Task<Status> change_name(Task<Status> change);
   bool is_changing_name() const { return name_change_count_ != 0; }
 
+  /// Awaits `change` of the store, unless the attempt is cancelled. Every change of a stage-in
+  /// that an application could see uses this or `change_name`.
+  template <typename T>
+  Task<Result<T>> change_store(Task<Result<T>> change) {
+    if (!is_bug_planted("abandoned_attempt_changes_store")) CO_RETURN_IF_ERROR(check_active());
+    ++store_change_count_;
+    Result<T> result = co_await change;
+    --store_change_count_;
+    co_return result;
+  }
+
+  /// Sets the file system of `add_handle`, which must live while the attempt has a handle.
+  void set_file_system(std::weak_ptr<FileSystem> file_system) {
+    file_system_ = std::move(file_system);
+  }
+
+  /// Lets `abandon_stage_in` close `handle`.
+  void add_handle(FileHandle handle) { handles_.insert(handle); }
+
+  /// Closes `handle`. Fails with ECANCELED if `abandon_stage_in` has done so.
+  Task<Status> close_handle(FileHandle handle);
+
+  /// Revokes a stage-in, and abandons it as soon as it has no change of the store in flight and no
+  /// open file there. It may still wait for the archive, but has no further effect.
+  Task<> abandon_stage_in();
+
+  /// Counts the archive calls and the children that have ended. Both methods are thread-safe.
+  void count_progress() const { ++progress_count_; }
+  uint64_t get_progress_count() const { return progress_count_; }
+
+  TakeoverState& get_takeover_state() { return takeover_state_; }
+  const TakeoverState& get_takeover_state() const { return takeover_state_; }
+
  private:
   template <typename Value>
   static constexpr bool kIsResult = requires(Value value) { value.get_error(); };
@@ -123,6 +169,11 @@ class Attempt : public ListHook {
   std::unique_ptr<ChangeFence> change_fence_;
   mutable bool is_revoked_ = false;
   size_t name_change_count_ = 0;
+  size_t store_change_count_ = 0;
+  std::weak_ptr<FileSystem> file_system_;
+  std::set<FileHandle> handles_;
+  TakeoverState takeover_state_;
+  mutable std::atomic<uint64_t> progress_count_ = 0;
   bool is_abandoned_ = false;
   bool is_restartable_ = false;
   bool is_cloning_ = false;

@@ -130,6 +130,11 @@ bool PrecopyTable::has_entry(FileId file, std::string_view name) const {
   return entries_.contains({file, hash_name(name)});
 }
 
+bool PrecopyTable::has_file(FileId file) const {
+  const auto found = entries_.lower_bound({file, 0});
+  return found != entries_.end() && found->first.first == file;
+}
+
 auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
     -> std::optional<Entry> {
   for (auto found = entries_.lower_bound({file, 0});

@@ -90,6 +90,7 @@ class PrecopyTable {
   Entry* mark_found(FileId file, const BatchWork& batch, std::string_view name);
 
   bool has_entry(FileId file, std::string_view name) const;
+  bool has_file(FileId file) const;
 
   /// Returns an entry of `file` in `location` that this pass has not found under its old name,
   /// and that no commit needs under that name.

@@ -111,6 +111,8 @@ Result<typename Request::Reply> OverlappedStageIn::call_daemon(const Request& re
     if (!is_transient || channel_.has_no_daemon()) return reply;
     // kConflict comes from a daemon that is working on the request.
     if (reply.get_code() != kConflict && options_.runtime.get_time() > deadline) return reply;
+    // The daemon may be cut off from the others.
+    if (encoded && reply.get_code() != kConflict) channel_.select_next_node();
     RETURN_IF_ERROR(sleep_unless_interrupted(kSleepInterval));
   }
 }

@@ -8,6 +8,7 @@ namespace mayfly::staging {
 namespace {
 
 constexpr uint32_t kDefaultDirectoryMode = 0755;
+/// The general path stores the data of a larger file on the node that writes it.
 constexpr uint64_t kMaxSmallFileSize = 256 * kKiB;
 
 Error make_change_error() { return {kConflict, "the file changed during the copy"}; }
@@ -41,23 +42,25 @@ Status check_same_version(const ChunkWork& work, ArchiveFile& file) {
 
 class StageInDirectory final : public DirectoryCopier {
  public:
-  StageInDirectory(WorkerContext& context, const Attempt& attempt, FileSystem& file_system,
+  StageInDirectory(WorkerContext& context, Attempt& attempt, FileSystem& file_system,
                    const DirectoryWork& work)
       : context_(context), attempt_(attempt), file_system_(file_system), work_(work) {}
 
   Task<Status> open_source() override {
-    return attempt_.call_archive(
+    return await_listing_call(attempt_.call_archive(
         [this, path = attempt_.get_archive_path(work_.path)](Archive& archive) -> Status {
           ASSIGN_OR_RETURN(listing_, archive.open_directory(path));
           ASSIGN_OR_RETURN(source_, archive.get_attributes(path));
           return {};
-        });
+        }));
   }
 
   Task<Status> create_destination() override {
     directory_ = work_.store_parent;
     for (const std::string& name : get_store_components(attempt_.get_job(), work_)) {
-      CO_ASSIGN_OR_RETURN(directory_, co_await call_store("mkdir", ensure_subdirectory(name)));
+      CO_ASSIGN_OR_RETURN(
+          directory_,
+          co_await call_store("mkdir", attempt_.change_store(ensure_subdirectory(name))));
     }
     co_return {};
   }
@@ -65,33 +68,41 @@ class StageInDirectory final : public DirectoryCopier {
   FileId get_store_directory() const override { return directory_; }
 
   Task<Result<std::vector<ListedEntry>>> read_entries() override {
-    return attempt_.call_archive([this](Archive&) {
+    return await_listing_call(attempt_.call_archive([this](Archive&) {
       auto entries = listing_->read_entries(context_.page_size);
       if (!entries || entries->empty()) listing_.reset();
       return entries;
-    });
+    }));
   }
 
   Task<Result<ListedEntry>> look_up_entry(const std::string& name) override {
     const std::string path = attempt_.get_archive_path(join_path(work_.path, name));
     CO_ASSIGN_OR_RETURN(const ArchiveAttributes attributes,
-                        co_await get_archive_attributes(attempt_, path));
+                        co_await await_listing_call(get_archive_attributes(attempt_, path)));
     co_return ListedEntry{name, attributes.type, attributes.inode};
   }
 
-  // The store itself refuses the mutations of an evicted node.
+  // The store refuses the mutations of an evicted node, and an abandoned attempt sends none.
   Task<> discard_attempt(AttemptId, const std::vector<ListedEntry>&) override { co_return; }
 
   Task<Status> finish_destination() override {
     if (work_.path.empty()) co_return {};
     const AttributeChange change{.mode = source_.preserved.mode,
                                  .mtime_ns = source_.preserved.mtime_ns};
-    CO_RETURN_IF_ERROR(
-        co_await call_store("setattr", file_system_.set_attributes(directory_, change)));
+    CO_RETURN_IF_ERROR(co_await call_store(
+        "setattr", attempt_.change_store(file_system_.set_attributes(directory_, change))));
     co_return {};
   }
 
  private:
+  template <typename T>
+  Task<T> await_listing_call(Task<T> call) {
+    ++attempt_.get_takeover_state().listing_call_count;
+    T result = co_await call;
+    --attempt_.get_takeover_state().listing_call_count;
+    co_return result;
+  }
+
   Task<Result<FileId>> ensure_subdirectory(const std::string& name) {
     auto result = co_await file_system_.make_directory(directory_, name, kDefaultDirectoryMode);
     if (result.get_code() == EEXIST) result = co_await file_system_.look_up(directory_, name);
@@ -101,7 +112,7 @@ class StageInDirectory final : public DirectoryCopier {
   }
 
   WorkerContext& context_;
-  const Attempt& attempt_;
+  Attempt& attempt_;
   FileSystem& file_system_;
   const DirectoryWork& work_;
   std::unique_ptr<ArchiveListing> listing_;
@@ -143,8 +154,8 @@ class StageInCopier final : public Copier {
         [&](LazyArchiveFile& source) -> Task<Result<FileChecksum>> {
           CO_RETURN_IF_ERROR(
               co_await source.run_function(std::bind_front(check_same_version, std::cref(work))));
-          co_return co_await use_store_file(
-              file_system_, file_system_.open_file(work.store_file, {.is_writable = true}),
+          co_return co_await use_writable_file(
+              file_system_.open_file(work.store_file, {.is_writable = true}),
               [&](const OpenedFile& file) { return copy_ranges(work, source, file.handle); });
         });
   }
@@ -155,6 +166,23 @@ class StageInCopier final : public Copier {
     FileId directory;
     std::string name;
   };
+
+  /// As `use_store_file`, but the file is also closed if the attempt is abandoned.
+  template <typename Use>
+  std::invoke_result_t<Use, const OpenedFile&> use_writable_file(Task<Result<OpenedFile>> open,
+                                                                 Use use) {
+    CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await change_store("open", std::move(open)));
+    attempt_.add_handle(file.handle);
+    auto result = co_await use(file);
+    const Status status = co_await call_store("close", attempt_.close_handle(file.handle));
+    if (result) CO_RETURN_IF_ERROR(status);
+    co_return result;
+  }
+
+  template <typename T>
+  Task<Result<T>> change_store(std::string_view operation, Task<Result<T>> change) {
+    return call_store(operation, attempt_.change_store(std::move(change)));
+  }
 
   static Status check_regular_file(EntryType type) {
     if (type == EntryType::kRegular) return {};
@@ -224,7 +252,7 @@ class StageInCopier final : public Copier {
     CO_RETURN_IF_ERROR(check_regular_file(attributes.type));
     context_.publisher.add_progress(attempt_,
                                     {.opened_file_count = 1, .opened_bytes = attributes.size});
-    if (attributes.size <= std::min(kMaxSmallFileSize, context_.environment.layout.chunk_size)) {
+    if (co_await prefers_one_mutation(location, attributes.size)) {
       CO_ASSIGN_OR_RETURN(auto record, co_await copy_small_file(location, source, attributes));
       if (record) co_return *std::move(record);
     }
@@ -237,9 +265,7 @@ class StageInCopier final : public Copier {
         condition = {.must_be_absent = true};
       }
     }
-    CO_RETURN_IF_ERROR(attempt_.check_active());
-    const Result<FileRecord> record = co_await use_store_file(
-        file_system_,
+    const Result<FileRecord> record = co_await use_writable_file(
         file_system_.create_unnamed_file(location.directory, location.name,
                                          attributes.preserved.mode),
         [&](const OpenedFile& file) {
@@ -253,6 +279,20 @@ class StageInCopier final : public Copier {
       co_return Error{kConflict, record.get_error().to_string()};
     }
     co_return record;
+  }
+
+  /// Above `kMaxSmallFileSize`, that must cost neither a second read of the archive nor a second
+  /// crossing of the network.
+  Task<bool> prefers_one_mutation(const Location& location, uint64_t file_size) {
+    const StagingEnvironment& environment = context_.environment;
+    if (file_size > std::min(kMaxIoSize, environment.layout.chunk_size)) co_return false;
+    if (file_size <= kMaxSmallFileSize) co_return true;
+    const ShardId shard = environment.layout.get_entry_shard(location.directory, location.name);
+    const NodeId primary = environment.membership.get_view().get_assignment(shard).primary.node;
+    if (primary != environment.endpoint.get_self()) co_return false;
+    const Result<Attributes> entry =
+        co_await file_system_.look_up(location.directory, location.name);
+    co_return entry.get_code() == ENOENT;
   }
 
   Task<Status> free_old_version(const Location& location, EntryCondition condition) {
@@ -271,7 +311,7 @@ class StageInCopier final : public Copier {
                          .archive_ctime_ns = attributes.ctime_ns};
     CO_ASSIGN_OR_RETURN(const FileChecksum checksum,
                         co_await copy_contents(work, source, file.handle));
-    CO_RETURN_IF_ERROR(co_await call_store("close", file_system_.flush_file(file.handle)));
+    CO_RETURN_IF_ERROR(co_await change_store("close", file_system_.flush_file(file.handle)));
     CO_RETURN_IF_ERROR(co_await finish_file(work, source, attributes));
     CO_RETURN_IF_ERROR(co_await change_name(
         "link", file_system_.link_file(file.handle, location.directory, location.name, "",
@@ -284,7 +324,8 @@ class StageInCopier final : public Copier {
   Task<Result<std::optional<FileRecord>>> copy_small_file(const Location& location,
                                                           LazyArchiveFile& source,
                                                           const ArchiveAttributes& attributes) {
-    const BudgetedBuffer memory = co_await context_.acquire_buffer(attempt_, attributes.size);
+    const BudgetedBuffer memory =
+        co_await context_.acquire_buffer(attempt_, attributes.size, kMaxIoSize);
     if (memory.buffer.get_bytes().size() < attributes.size) co_return std::nullopt;
     FileChecksum checksum{attributes.size};
     const auto read_file = [&](ArchiveFile& file) -> Result<bool> {
@@ -345,7 +386,7 @@ class StageInCopier final : public Copier {
         const auto bytes = memory.buffer.get_bytes().first(piece.get_length());
         if (bytes.empty()) continue;
         CO_RETURN_IF_ERROR(
-            co_await call_store("write", file_system_.write_file(handle, piece.begin, bytes)));
+            co_await change_store("write", file_system_.write_file(handle, piece.begin, bytes)));
       }
       context_.publisher.add_progress(attempt_, {.copied_bytes = chunk.get_length()});
     }
@@ -372,12 +413,12 @@ class StageInCopier final : public Copier {
                                  .mtime_ns = attributes.preserved.mtime_ns};
     CO_ASSIGN_OR_RETURN(
         const Attributes stored,
-        co_await call_store("setattr", file_system_.set_attributes(work.store_file, change)));
+        co_await change_store("setattr", file_system_.set_attributes(work.store_file, change)));
     if (stored.size == attributes.size) co_return {};
     // The file ends with a hole. Setting a size is expensive, so other files avoid it.
     const AttributeChange extension{.size = attributes.size, .mtime_ns = change.mtime_ns};
     CO_RETURN_IF_ERROR(
-        co_await call_store("truncate", file_system_.set_attributes(work.store_file, extension)));
+        co_await change_store("truncate", file_system_.set_attributes(work.store_file, extension)));
     co_return {};
   }
 

@@ -72,6 +72,10 @@ Task<> CoordinatedJob::supervise_job() {
   const AttemptId measuring_attempt{environment_.executor.get_random()};
   TaskGroup tasks(environment_.executor);
   scheduler.register_attempt(root_);
+  TakeoverPlanner& takeover = worker_.get_context().takeover;
+  const std::shared_ptr<void> tick_token = takeover.start_ticking();
+  root_.get_takeover_state().earlier_takeover_count = earlier_root_attempts_.size();
+  takeover.record_start(root_);
   tasks.spawn(run_job());
   const bool shows_progress = root_.get_job().has_report();
   size_t tick_count = 0;
@@ -81,6 +85,9 @@ Task<> CoordinatedJob::supervise_job() {
       tasks.spawn(count_files(measuring_attempt));
     }
     co_await finished_.wait(environment_.executor.get_time() + kCancellationPollInterval);
+    // The client restarts an abandoned job on another daemon.
+    if (root_.is_restartable() && !outcome_)
+      std::ignore = co_await scheduler.abandon_if_overdue(root_, /*is_directory=*/true);
   }
   if (!outcome_ || !*outcome_) {
     root_.mark_revoked();
@@ -256,10 +263,10 @@ Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& req
 }
 
 Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_restartable_job(const OpenJob& request) {
-  if (request.transfer.direction != Direction::kStageOut || request.transfer.is_fallback)
-    return open_job(request);
+  if (request.transfer.is_fallback) return open_job(request);
   HangDetector& hang_detector = worker_.get_scheduler().get_hang_detector();
-  if (hang_detector.is_hung()) return Error{EAGAIN, "the archive does not respond on the node"};
+  if (request.transfer.direction == Direction::kStageOut && hang_detector.is_hung())
+    return Error{EAGAIN, "the archive does not respond on the node"};
   ASSIGN_OR_RETURN(std::shared_ptr<CoordinatedJob> job, open_job(request));
   job->root_.mark_restartable();
   return job;

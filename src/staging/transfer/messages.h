@@ -211,11 +211,18 @@ struct Totals {
   }
 };
 
+/// Tells the sender of a `RunWork` to run it on an idle node.
+struct Handover {
+  NodeId successor;
+  bool is_abandoned = false;  ///< The attempt counts as lost. Otherwise it has done nothing.
+};
+
 struct WorkResult {
   Totals totals;                             ///< Of a `DirectoryWork`, or a `BatchWork` of a pass.
   std::vector<FileRecord> records;           ///< Of a `BatchWork`.
   Result<FileChecksum> checksum;             ///< Of a `ChunkWork`.
   std::vector<Result<SnapshotCopy>> copies;  ///< Of a `SnapshotWork`.
+  std::optional<Handover> handover;          ///< If set, the other members are empty.
 };
 
 /// Runs the attempt `lineage.back()`. Fails with EBUSY if the node walks too many directories, and
@@ -229,6 +236,8 @@ struct RunWork {
   Lineage lineage;
   LeaseId worker_lease;
   Work work;
+  uint32_t earlier_takeover_count = 0;  ///< Those with `Handover::is_abandoned`.
+  std::optional<NodeId> first_node;     ///< The first that has answered with a `Handover`.
 
   bool is_valid() const { return !lineage.empty(); }
 };

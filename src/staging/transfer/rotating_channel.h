@@ -36,12 +36,12 @@ class RotatingChannel {
     return reply;
   }
 
- private:
   void select_next_node() {
     channel_ = nullptr;
     node_ = {(node_.value + 1) % connector_.node_count};
   }
 
+ private:
   const DaemonConnector connector_;
   NodeId node_;
   DaemonChannel channel_;

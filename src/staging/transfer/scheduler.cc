@@ -52,17 +52,25 @@ struct Scheduler::ServedWork {
     const auto* const chunks = std::get_if<ChunkWork>(&work);
     if ((snapshot != nullptr && snapshot->is_cloning()) || (chunks != nullptr && chunks->clone))
       attempt.mark_cloning();
+    attempt.get_takeover_state() = {request.earlier_takeover_count, request.first_node};
   }
+
+  bool is_directory() const { return std::holds_alternative<DirectoryWork>(work); }
 
   Attempt attempt;
   Work work;
+  bool is_claimed = false;
   std::optional<Result<WorkResult>> result;
   Condition finished;
 };
 
 Scheduler::Scheduler(const StagingEnvironment& environment, Publisher& publisher,
-                     WorkHandler work_handler)
-    : environment_(environment), publisher_(publisher), work_handler_(std::move(work_handler)) {
+                     TakeoverPlanner& takeover, WorkHandler work_handler, MovePredicate is_movable)
+    : environment_(environment),
+      publisher_(publisher),
+      takeover_(takeover),
+      work_handler_(std::move(work_handler)),
+      is_movable_(std::move(is_movable)) {
   Endpoint& endpoint = environment.endpoint;
   endpoint.handle_calls<RunWork>([this](CallContext& context, RunWork request) {
     return serve_work(context.sender, std::move(request));
@@ -91,21 +99,30 @@ Task<Result<WorkResult>> Scheduler::run_work(Attempt& parent, WorkTarget target,
   RunWork request{
       .job = parent.get_job(), .lineage = parent.get_lineage(), .work = std::move(work)};
   AttemptId& attempt = request.lineage.emplace_back();
-  for (size_t failure_count = 0;; ++failure_count) {
+  std::optional<Handover> handover;
+  for (size_t failure_count = 0;;) {
     CO_RETURN_IF_ERROR(co_await parent.confirm_lease());
-    const NodeId node = choose_node(target, failure_count);
+    const NodeId node =
+        handover ? choose_node(handover->successor, 0) : choose_node(target, failure_count);
     attempt = {environment_.executor.get_random()};
     request.worker_lease = environment_.membership.get_view().get_lease_id(node);
     unclaimed_attempts_[attempt] = &parent;
     Result<WorkResult> result = co_await environment_.endpoint.call(node, request);
     const bool was_claimed = unclaimed_attempts_.erase(attempt) == 0;
-    if (result || (!was_claimed && result.get_code() == EBUSY)) co_return result;
+    parent.count_progress();
+    handover = result ? result->handover : std::nullopt;
+    if (handover && !request.first_node) request.first_node = node;
+    if (result ? !handover : !was_claimed && result.get_code() == EBUSY) co_return result;
+    if (handover && !handover->is_abandoned) continue;
+    if (handover && was_claimed) ++request.earlier_takeover_count;
     if (was_claimed) {
       if (result.get_code() != ECANCELED)
         CO_RETURN_IF_ERROR(co_await revoke_attempt(parent, attempt));
       CO_RETURN_IF_ERROR(co_await publisher_.publish_events(parent, {}, attempt));
       if (on_loss) CO_RETURN_IF_ERROR(co_await on_loss(attempt));
     }
+    if (handover) continue;
+    ++failure_count;
     co_await sleep_for(kRetryDelay);
   }
 }
@@ -148,44 +165,82 @@ Task<bool> Scheduler::broadcast_revocation(AttemptId attempt,
 
 Task<Result<WorkResult>> Scheduler::serve_work(NodeId sender, RunWork request) {
   if (request.worker_lease != environment_.membership.get_lease_id()) co_return Error{kLeaseEnded};
-  if (!std::holds_alternative<DirectoryWork>(request.work)) {
-    co_return co_await run_until_abandoned(sender, std::move(request));
-  }
-  // A directory waits for its subdirectories, so queueing them could deadlock.
-  if (directory_attempt_count_ >= get_staging_concurrency(environment_.memory_bytes)) {
-    co_return Error{EBUSY};
-  }
-  ++directory_attempt_count_;
-  Result<WorkResult> result = co_await run_until_abandoned(sender, std::move(request));
-  --directory_attempt_count_;
-  co_return result;
-}
-
-Task<Result<WorkResult>> Scheduler::run_until_abandoned(NodeId sender, RunWork request) {
-  const Job& job = request.job;
+  const auto served = std::make_shared<ServedWork>(environment_, std::move(request));
+  Attempt& attempt = served->attempt;
+  const Job& job = attempt.get_job();
   if (hang_detector_.is_hung() && !job.transfer.is_fallback && job.mode != JobMode::kMeasure &&
       sender != environment_.endpoint.get_self()) {
     co_return Error{kArchiveFault};
   }
-  const auto served = std::make_shared<ServedWork>(environment_, std::move(request));
-  register_attempt(served->attempt);
+  std::optional<NodeId> successor = co_await find_successor(*served);
+  if (successor) co_return WorkResult{.handover = Handover{*successor}};
+  if (served->is_directory()) {
+    // A directory waits for its subdirectories, so queueing them could deadlock.
+    if (directory_attempt_count_ >= get_staging_concurrency(environment_.memory_bytes))
+      co_return Error{EBUSY};
+    ++directory_attempt_count_;
+  }
+  register_attempt(attempt);
   hang_detector_.start_watching();
   environment_.executor.spawn(store_result(sender, served));
-  while (!served->result && !served->attempt.is_abandoned()) {
+  while (!served->result && !attempt.is_abandoned()) {
     co_await served->finished.wait(environment_.executor.get_time() + kAbandonmentPollInterval);
+    if (!served->result) successor = co_await find_successor(*served);
   }
+  if (successor) co_return WorkResult{.handover = Handover{*successor, /*is_abandoned=*/true}};
   if (!served->result) co_return Error{kArchiveFault};
   co_return *std::move(served->result);
 }
 
+/// Abandons the attempt of `served` if it returns a node.
+Task<std::optional<NodeId>> Scheduler::find_successor(ServedWork& served) {
+  Attempt& attempt = served.attempt;
+  if (served.is_claimed) co_return co_await abandon_if_overdue(attempt, served.is_directory());
+  // Unclaimed work has had no effect, even in a stage-out.
+  const bool is_late =
+      attempt.is_linked() ? takeover_.check_overdue(attempt) : takeover_.is_stalled();
+  if (!is_late || !is_movable_(attempt.get_job(), served.work)) co_return std::nullopt;
+  const std::optional<NodeId> successor = co_await takeover_.find_idle_node();
+  if (!successor || served.is_claimed) co_return std::nullopt;
+  attempt.mark_abandoned();
+  co_return successor;
+}
+
+Task<std::optional<NodeId>> Scheduler::abandon_if_overdue(Attempt& attempt, bool is_directory) {
+  // A directory that is listed only waits for other attempts.
+  const auto is_overdue = [&] {
+    return attempt.is_linked() && takeover_.check_overdue(attempt) &&
+           (!is_directory || attempt.get_takeover_state().listing_call_count != 0);
+  };
+  if (attempt.get_job().transfer.direction != Direction::kStageIn || !is_overdue())
+    co_return std::nullopt;
+  std::optional<NodeId> successor;
+  if (attempt.check_active()) {
+    successor = co_await takeover_.find_idle_node();
+    if (!successor || !is_overdue()) co_return std::nullopt;
+  }
+  environment_.throttle.release_running_permits();
+  co_await attempt.abandon_stage_in();
+  // The root of a measuring walk has no `RunWork` that could abandon it.
+  for (Attempt& other : attempts_) {
+    if (other.get_job().mode == JobMode::kMeasure &&
+        other.get_lineage().front() == attempt.get_id())
+      other.mark_abandoned();
+  }
+  co_return successor;
+}
+
 Task<> Scheduler::store_result(NodeId sender, std::shared_ptr<ServedWork> served) {
-  served->result = co_await claim_and_run_work(sender, served->attempt, served->work);
+  const std::shared_ptr<void> tick_token = takeover_.start_ticking();
+  takeover_.record_start(served->attempt);
+  served->result = co_await claim_and_run_work(sender, *served);
+  if (served->is_directory()) --directory_attempt_count_;
   served->attempt.unlink();
   served->finished.notify_all();
 }
 
-Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, Attempt& attempt,
-                                                       const Work& work) {
+Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, ServedWork& served) {
+  Attempt& attempt = served.attempt;
   // The sender of refused work finally runs it itself, so one node's missing mount fails no file.
   const Job& job = attempt.get_job();
   const bool may_refuse = job.transfer.mount && job.mode != JobMode::kMeasure &&
@@ -197,10 +252,11 @@ Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, Attempt& a
   // Without the claim, a delayed or duplicated request could run after its job has ended.
   const Status claim = co_await environment_.endpoint.call(sender, ClaimWork{attempt.get_id()});
   if (!is_bug_planted("staging_ignores_claim")) CO_RETURN_IF_ERROR(claim);
-  Result<WorkResult> result = co_await work_handler_(attempt, work);
+  served.is_claimed = true;
+  Result<WorkResult> result = co_await work_handler_(attempt, served.work);
   if (attempt.has_found_archive_broken()) {
     suspect_directories_.insert(job.transfer.archive_directory);
-    if (may_refuse && result && has_copied_nothing(*result) &&
+    if (may_refuse && result && !result->handover && has_copied_nothing(*result) &&
         co_await is_archive_broken(attempt, sender)) {
       attempt.mark_revoked();
     }

@@ -6,6 +6,7 @@
 
 #include "staging/archive/hang_detector.h"
 #include "staging/stage_out/publisher.h"
+#include "staging/transfer/takeover.h"
 
 namespace mayfly::staging {
 
@@ -17,6 +18,8 @@ using WorkTarget = std::variant<NodeId, ShardId>;
 /// A job is a tree of calls, and an attempt ends only after its children have ended, unless its
 /// node is evicted. When a call is lost, the parent revokes the child on all nodes and waits until
 /// each of its descendants has ended or has lost its lease. Only then does the successor start.
+///
+/// A node that is late answers with a `Handover`, and the parent repeats the work on an idle node.
 class Scheduler {
  public:
   /// Executes work on this node. Fails only if the attempt is cancelled.
@@ -25,7 +28,11 @@ class Scheduler {
   /// Undoes a lost attempt before its successor starts. An error prevents the successor.
   using LossHandler = std::function<Task<Status>(AttemptId)>;
 
-  Scheduler(const StagingEnvironment& environment, Publisher& publisher, WorkHandler work_handler);
+  /// Returns whether another node may run work that this one has not started.
+  using MovePredicate = std::function<bool(const Job&, const Work&)>;
+
+  Scheduler(const StagingEnvironment& environment, Publisher& publisher, TakeoverPlanner& takeover,
+            WorkHandler work_handler, MovePredicate is_movable);
 
   /// Makes a local `attempt` subject to revocation until it is destroyed.
   void register_attempt(Attempt& attempt) { attempts_.push_back(attempt); }
@@ -46,22 +53,28 @@ class Scheduler {
   /// store. They may still wait for the archive.
   Task<Status> fence_attempt(const Attempt& attempt);
 
+  /// Abandons a stage-in that is overdue on this node, if another is idle, and returns that node.
+  /// One that is overdue and cancelled needs no such node.
+  Task<std::optional<NodeId>> abandon_if_overdue(Attempt& attempt, bool is_directory);
+
  private:
   struct ServedWork;
 
   NodeId choose_node(WorkTarget target, size_t failure_count) const;
   Task<bool> broadcast_revocation(AttemptId attempt, bool RevokeAttempt::Reply::* is_busy);
   Task<Result<WorkResult>> serve_work(NodeId sender, RunWork request);
-  Task<Result<WorkResult>> run_until_abandoned(NodeId sender, RunWork request);
+  Task<std::optional<NodeId>> find_successor(ServedWork& served);
   Task<> store_result(NodeId sender, std::shared_ptr<ServedWork> served);
-  Task<Result<WorkResult>> claim_and_run_work(NodeId sender, Attempt& attempt, const Work& work);
+  Task<Result<WorkResult>> claim_and_run_work(NodeId sender, ServedWork& served);
   Task<bool> is_archive_broken(const Attempt& attempt, NodeId sender);
   Task<Status> serve_claim(ClaimWork request);
   Task<Result<RevokeAttempt::Reply>> serve_revocation(RevokeAttempt request);
 
   const StagingEnvironment& environment_;
   Publisher& publisher_;
+  TakeoverPlanner& takeover_;
   const WorkHandler work_handler_;
+  const MovePredicate is_movable_;
   IntrusiveList<Attempt> attempts_;
   HangDetector hang_detector_{environment_, attempts_};
   std::map<AttemptId, const Attempt*> unclaimed_attempts_;  ///< The values are their parents.

@@ -1,11 +1,11 @@
 #include "staging/transfer/service.h"
 
 #include "base/task_group.h"
-#include "staging/archive/archive_source.h"
 #include "staging/checkpoint/watching_file_system.h"
 #include "staging/job/plan_guard.h"
 #include "staging/precopy/recreated_results.h"
 #include "staging/precopy/result_restorer.h"
+#include "staging/stage_in/hedged_source.h"
 #include "staging/transfer/node_queries.h"
 
 namespace mayfly {
@@ -139,7 +139,8 @@ struct StagingService::Components {
   std::unique_ptr<FileSystem> application_file_system =
       staging::create_watching_file_system(*recreation_watcher, worker.get_context().watches,
                                            [this] { return declare_checkpoints(nullptr); });
-  std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
+  std::unique_ptr<ImportSource> import_source = staging::create_hedged_source(
+      environment, worker.get_context().takeover, staging::create_archive_source(environment));
 };
 
 StagingService::StagingService(StagingEnvironment environment)

@@ -4,6 +4,15 @@
 #include "staging/archive/temporary_name.h"
 
 namespace mayfly::staging {
+namespace {
+
+/// A bijection. In the order of ids, the files of each shard would evict those of the previous one.
+uint64_t scramble_id(FileId file) {
+  const uint64_t product = file.value * 0x9e3779b97f4a7c15;
+  return (product ^ (product >> 32)) * 0x9e3779b97f4a7c15;
+}
+
+}  // namespace
 
 bool VerifiedCopy::is_current(const Attributes& source, const Transfer& transfer) const {
   if (transfer.computes_sha256 && source.type == FileType::kRegular && sha256.empty()) return false;
@@ -33,17 +42,28 @@ FileRecord VerifiedCopy::make_record(CopyMethod method) const {
 std::optional<VerifiedCopy> PublishedCopies::find_copy(const Attributes& source,
                                                        std::string_view path,
                                                        const Transfer& transfer) const {
-  const auto found = copies_.find({source.id, hash_name(path)});
+  const auto found = copies_.find({scramble_id(source.id), hash_name(path)});
   if (found == copies_.end() || !found->second.is_current(source, transfer)) return std::nullopt;
   return found->second;
 }
 
 bool PublishedCopies::has_copy(FileId file, std::string_view path) const {
-  return copies_.contains({file, hash_name(path)});
+  return copies_.contains({scramble_id(file), hash_name(path)});
+}
+
+bool PublishedCopies::has_file(FileId file) const {
+  const auto found = copies_.lower_bound({scramble_id(file), 0});
+  return found != copies_.end() && found->first.first == scramble_id(file);
+}
+
+std::optional<VerifiedCopy> PublishedCopies::get_copy(FileId file, std::string_view path) const {
+  const auto found = copies_.find({scramble_id(file), hash_name(path)});
+  return found == copies_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void PublishedCopies::add_copy(FileId file, std::string_view path, VerifiedCopy copy) {
-  const auto added = copies_.insert_or_assign({file, hash_name(path)}, std::move(copy)).first;
+  const auto added =
+      copies_.insert_or_assign({scramble_id(file), hash_name(path)}, std::move(copy)).first;
   // Evicting the oldest entry would make a repeated stage-out of too many files miss every time.
   if (copies_.size() > capacity_)
     copies_.erase(std::prev(added == copies_.begin() ? copies_.end() : added));

@@ -51,12 +51,15 @@ class PublishedCopies {
                                         const Transfer& transfer) const;
   /// Returns whether any version of `file` has been published as `path`.
   bool has_copy(FileId file, std::string_view path) const;
+  bool has_file(FileId file) const;
+  /// Returns the copy at `path`, whichever version of `file` it has.
+  std::optional<VerifiedCopy> get_copy(FileId file, std::string_view path) const;
   void add_copy(FileId file, std::string_view path, VerifiedCopy copy);
 
  private:
   const size_t capacity_;
-  /// By file and hash of the archive path.
-  absl::btree_map<std::pair<FileId, uint64_t>, VerifiedCopy> copies_;
+  /// By the hashes of the file's id and of the archive path.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, VerifiedCopy> copies_;
 };
 
 }  // namespace mayfly::staging

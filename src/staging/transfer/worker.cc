@@ -43,11 +43,16 @@ Task<Status> confirm_after_lease_lapse(WorkerContext& context, Attempt& attempt)
   co_return co_await context.publisher.confirm_client(attempt);
 }
 
+/// The other jobs have a lower priority, which the throttle applies, or their own pools.
+bool is_queued(const Job& job) { return job.mode == JobMode::kCopy && !job.transfer.is_fallback; }
+
 }  // namespace
 
 Worker::Worker(const StagingEnvironment& environment)
-    : context_(environment,
-               [this](Attempt& attempt, const Work& work) { return run_work(attempt, work); }) {}
+    : context_(
+          environment,
+          [this](Attempt& attempt, const Work& work) { return run_work(attempt, work); },
+          std::bind_front(&Worker::is_movable, this)) {}
 
 Task<Result<Totals>> Worker::walk_root_directory(Attempt& attempt,
                                                  std::vector<std::string> selected_paths) {
@@ -74,13 +79,50 @@ std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt, FileSystem& file
                        : create_stage_out_copier(context_, attempt, file_system);
 }
 
+/// The files of a stage-out stay on the node that knows their precopies and earlier copies.
+bool Worker::is_movable(const Job& job, const Work& work) {
+  if (job.transfer.direction == Direction::kStageIn) return true;
+  if (!is_queued(job)) return false;
+  const auto* const batch = std::get_if<BatchWork>(&work);
+  if (batch == nullptr) {
+    const auto* const chunks = std::get_if<ChunkWork>(&work);
+    return chunks != nullptr && !chunks->clone;
+  }
+  return std::ranges::none_of(batch->entries, [&](const ListedEntry& entry) {
+    const FileId file{entry.inode};
+    return context_.published_copies.has_file(file) ||
+           (!job.transfer.precopy_directory.empty() &&
+            context_.precopies.get_table(job).has_file(file));
+  });
+}
+
+/// Returns an empty turn for work that has no queue.
+auto Worker::wait_for_turn(Attempt& attempt, const Work& work)
+    -> Task<Result<std::variant<WorkQueue::Turn, NodeId>>> {
+  const auto* const batch = std::get_if<BatchWork>(&work);
+  const Job& job = attempt.get_job();
+  if (!is_queued(job) || (batch == nullptr && !std::holds_alternative<ChunkWork>(work)))
+    co_return std::variant<WorkQueue::Turn, NodeId>();
+  TakeoverPlanner& takeover = context_.takeover;
+  WorkQueue& queue = batch != nullptr ? takeover.get_file_queue() : takeover.get_chunk_queue();
+  const size_t slot_count = batch != nullptr ? batch->entries.size() : 1;
+  auto turn = co_await queue.wait_for_turn(attempt, slot_count, is_movable(job, work));
+  takeover.record_start(attempt);
+  co_return turn;
+}
+
 Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
+  CO_ASSIGN_OR_RETURN(auto admission, co_await wait_for_turn(attempt, work));
+  if (const NodeId* const successor = std::get_if<NodeId>(&admission))
+    co_return WorkResult{.handover = Handover{*successor}};
+  WorkQueue::Turn& turn = std::get<WorkQueue::Turn>(admission);
   CO_RETURN_IF_ERROR(attempt.check_active());
   attempt.fence_archive_changes([&] { return confirm_after_lease_lapse(context_, attempt); });
   // Another host may have replaced a directory just before the job began.
   if (std::exchange(last_job_, attempt.get_job().id) != attempt.get_job().id)
     context_.environment.archive.discard_cached_names();
   const std::shared_ptr<FileSystem> file_system = get_fenced_file_system(attempt.get_lease());
+  attempt.set_file_system(file_system);
   const std::unique_ptr<Copier> copier = create_copier(attempt, *file_system);
   WorkResult result;
   if (const auto* directory = std::get_if<DirectoryWork>(&work)) {
@@ -90,13 +132,15 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
     if (attempt.get_job().is_pass()) {
       result.totals = co_await precopy_batch(attempt, *file_system, *copier, *batch);
     } else {
-      result.records = co_await copy_batch(attempt, *copier, *batch);
+      result.records = co_await copy_batch(attempt, *copier, *batch, std::move(turn));
+      co_await moved_copies_.send_to_first_node(attempt, *batch);
     }
   } else if (const auto* snapshot = std::get_if<SnapshotWork>(&work)) {
     result.copies = co_await copy_snapshot_files(context_, attempt, *file_system, *snapshot);
   } else {
     const auto& chunks = std::get<ChunkWork>(work);
     const Credit slot = co_await context_.get_pools(attempt).running_chunk_work.acquire(1);
+    turn.reset();
     CO_RETURN_IF_ERROR(attempt.check_active());
     result.checksum = co_await (chunks.clone ? clone_chunks(context_, attempt, *file_system, chunks)
                                              : copier->copy_chunks(chunks));
@@ -119,7 +163,7 @@ Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Co
   std::ignore = co_await run_concurrently(parts.size(), 2, [&](size_t index) -> Task<Status> {
     const std::unique_ptr<Copier> part_copier = create_copier(attempt, file_system);
     const std::vector<FileRecord> records =
-        co_await copy_batch(attempt, *part_copier, parts[index]);
+        co_await copy_batch(attempt, *part_copier, parts[index], nullptr);
     for (const FileRecord& record : records) {
       totals.add_record(record, attempt.get_job());
       if (!record.error) continue;
@@ -133,7 +177,7 @@ Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Co
 }
 
 Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier& copier,
-                                                 const BatchWork& batch) {
+                                                 const BatchWork& batch, WorkQueue::Turn turn) {
   std::vector<FileRecord> records;
   const auto record_copy = [&](const ListedEntry& entry, Credit file_slot) -> Task<Status> {
     const auto result =
@@ -147,6 +191,7 @@ Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier&
   for (const ListedEntry& entry : batch.entries) {
     copies.spawn(record_copy(entry, co_await context_.get_pools(attempt).running_files.acquire(1)));
   }
+  turn.reset();
   Status status = co_await copies.join();
   if (status) status = co_await copier.finish_batch(batch);
   if (!status) co_await copier.abandon_batch(batch);

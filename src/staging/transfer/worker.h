@@ -1,6 +1,7 @@
 #pragma once
 
 #include "staging/transfer/copier.h"
+#include "staging/transfer/moved_copies.h"
 #include "staging/transfer/worker_context.h"
 
 namespace mayfly::staging {
@@ -22,15 +23,19 @@ class Worker {
   std::shared_ptr<FileSystem> get_fenced_file_system(LeaseId lease);
   std::unique_ptr<Copier> create_copier(Attempt& attempt, FileSystem& file_system);
   Task<Result<WorkResult>> run_work(Attempt& attempt, const Work& work);
+  bool is_movable(const Job& job, const Work& work);
+  Task<Result<std::variant<WorkQueue::Turn, NodeId>>> wait_for_turn(Attempt& attempt,
+                                                                    const Work& work);
   Task<Totals> precopy_batch(Attempt& attempt, FileSystem& file_system, Copier& copier,
                              const BatchWork& batch);
   Task<std::vector<FileRecord>> copy_batch(const Attempt& attempt, Copier& copier,
-                                           const BatchWork& batch);
+                                           const BatchWork& batch, WorkQueue::Turn turn);
   Task<Result<FileRecord>> copy_with_retries(const Attempt& attempt, Copier& copier,
                                              const BatchWork& batch, const ListedEntry& entry,
                                              Credit file_slot);
 
   WorkerContext context_;
+  MovedCopies moved_copies_{context_.environment, context_.published_copies};
   JobId last_job_;
   LeaseId fenced_lease_;
   std::shared_ptr<FileSystem> fenced_file_system_;

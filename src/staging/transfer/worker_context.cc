@@ -74,23 +74,28 @@ WorkPools::WorkPools(size_t window_size, size_t concurrency, uint64_t buffer_cap
       buffer_bytes(buffer_capacity) {}
 
 WorkerContext::WorkerContext(const StagingEnvironment& environment,
-                             Scheduler::WorkHandler work_handler)
+                             Scheduler::WorkHandler work_handler,
+                             Scheduler::MovePredicate is_movable)
     : environment(environment),
       publisher(environment),
-      scheduler(environment, publisher, std::move(work_handler)),
       published_copies(get_copy_table_capacity(environment.memory_bytes)),
       precopies(environment),
       locks(environment),
       concurrency(get_staging_concurrency(environment.memory_bytes)),
-      window_size(scale_limit(environment, 8, 64 * kKiB, 16)),
+      window_size(
+          scale_limit(environment, 8, 32 * kKiB, scale_limit(environment, 2, 16 * kKiB, 16))),
       page_size(scale_limit(environment, 16, 16 * kKiB, 256)),
       archive_pools(window_size, concurrency, environment.memory_bytes / 2),
-      fallback_pools(window_size, concurrency, environment.memory_bytes / 8) {}
+      fallback_pools(window_size, concurrency, environment.memory_bytes / 8),
+      scheduler(environment, publisher, takeover, std::move(work_handler), std::move(is_movable)) {}
 
-Task<BudgetedBuffer> WorkerContext::acquire_buffer(const Attempt& attempt, uint64_t length) {
+Task<BudgetedBuffer> WorkerContext::acquire_buffer(const Attempt& attempt, uint64_t length,
+                                                   uint64_t min_piece_size) {
   CreditPool& buffer_bytes = get_pools(attempt).buffer_bytes;
-  const uint64_t piece_size =
-      std::clamp(std::bit_floor(buffer_bytes.get_capacity() / concurrency), kBlockSize, kMaxIoSize);
+  const uint64_t capacity = buffer_bytes.get_capacity();
+  const uint64_t preferred_size =
+      std::max(capacity / concurrency, std::min(min_piece_size, capacity / 2));
+  const uint64_t piece_size = std::clamp(std::bit_floor(preferred_size), kBlockSize, kMaxIoSize);
   const uint64_t size = std::min(length, piece_size);
   Credit credit = co_await buffer_bytes.acquire(size);
   co_return BudgetedBuffer{std::move(credit), CopyBuffer(size)};

@@ -36,14 +36,17 @@ inline constexpr size_t kMaxBatchSize = 32;
 /// What all attempts on a node share. Half of the memory budget is for copy buffers and a quarter
 /// for the tables of copies; the other limits keep the state of waiting work within the rest.
 struct WorkerContext {
-  WorkerContext(const StagingEnvironment& environment, Scheduler::WorkHandler work_handler);
+  WorkerContext(const StagingEnvironment& environment, Scheduler::WorkHandler work_handler,
+                Scheduler::MovePredicate is_movable);
 
   WorkPools& get_pools(const Attempt& attempt) {
     return attempt.get_job().transfer.is_fallback ? fallback_pools : archive_pools;
   }
 
-  /// Returns a buffer for copying `length` bytes in one or more pieces.
-  Task<BudgetedBuffer> acquire_buffer(const Attempt& attempt, uint64_t length);
+  /// Returns a buffer for copying `length` bytes in one or more pieces. A small budget runs fewer
+  /// copies at once, rather than pieces below `min_piece_size`, each of which costs round trips.
+  Task<BudgetedBuffer> acquire_buffer(const Attempt& attempt, uint64_t length,
+                                      uint64_t min_piece_size = 512 * kKiB);
 
   /// Returns the first chunk of a file, which is empty if the file is.
   ByteRange get_first_chunk(uint64_t file_size) const {
@@ -64,7 +67,6 @@ struct WorkerContext {
 
   const StagingEnvironment& environment;
   Publisher publisher;
-  Scheduler scheduler;
   PublishedCopies published_copies;
   ChecksumCache checksums{get_copy_table_capacity(environment.memory_bytes)};
   PrecopyTables precopies;
@@ -79,6 +81,9 @@ struct WorkerContext {
   uint64_t cloned_result_bytes = 0;
   WorkPools archive_pools;
   WorkPools fallback_pools;  ///< Calls that hang in the archive never return their credit.
+  TakeoverPlanner takeover{environment, archive_pools.running_files,
+                           archive_pools.running_chunk_work};
+  Scheduler scheduler;
 };
 
 /// Items whose shards have the same primary.

@@ -88,11 +88,15 @@ TEST_F(StageInTest, PrimaryOpensSmallFileOnceAndAllNodesShareLargeFile) {
   ASSERT_TRUE(check_success(stage_in()));
   EXPECT_TRUE(compare_report(get_input()));
   const FileId directory = *run_task(resolve_store_path(get_file_system(), "/data"));
+  size_t moved_count = 0;
   for (const auto& [name, entry] : tree) {
     const ShardId shard = get_nodes().get_layout().get_entry_shard(directory, name);
     const NodeId primary = get_nodes().get_latest_view().get_assignment(shard).primary.node;
-    ASSERT_THAT(opening_nodes["/input/" + name], ElementsAre(primary));
+    ASSERT_THAT(opening_nodes["/input/" + name], testing::SizeIs(1));
+    moved_count += opening_nodes["/input/" + name].front() != primary ? 1 : 0;
   }
+  // Idle nodes may take over the last batches.
+  EXPECT_LE(moved_count, tree.size() / 10);
   EXPECT_THAT(opening_nodes["/input/large"], testing::IsSupersetOf(get_nodes().get_live_nodes()));
 }
 
