@@ -315,6 +315,62 @@ TEST(DataPathTest, SlowLeaderResignsWithoutCostingALease) {
   });
 }
 
+/// Returns the number of echoes to `destination`, or to any node, during `duration`.
+size_t count_echoes(LoadedCluster& cluster, Duration duration, std::optional<NodeId> destination) {
+  size_t echo_count = 0;
+  cluster.get_network().set_frame_filter([&](const FrameSummary& frame) {
+    if (frame.message_type == get_message_type<EchoRequest>() && !frame.is_reply &&
+        frame.destination == destination.value_or(frame.destination)) {
+      ++echo_count;
+    }
+    return FrameAction::kDeliver;
+  });
+  cluster.run_for(duration);
+  cluster.get_network().set_frame_filter(nullptr);
+  return echo_count;
+}
+
+// An echo takes 140 ms, so a node that measures sends 28 in 4 s. A declined one sends a few.
+TEST(DataPathTest, FewOfManyClientsMeasureASlowNode) {
+  check_rule("all_members_send_echoes",
+             [](LoadedCluster& cluster) {
+               cluster.get_network().set_link_faults(kNonVoter, {.packet_time = 35ms});
+               // Clients that start together would make the node busy.
+               for (NodeId client{8}; client.value < 20; ++client.value) {
+                 cluster.start_client(client, kNonVoter);
+                 cluster.run_for(200ms);
+               }
+               const size_t echo_count = count_echoes(cluster, 4s, kNonVoter);
+               EXPECT_TRUE(cluster.wait_for_retirement(kNonVoter, kMaxStall - 6400ms));
+               return echo_count <= 200;
+             },
+             {.node_count = 20, .completes_backfills = true});
+}
+
+TEST(DataPathTest, LossyNodeWithManyClientsIsEvictedInTime) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    LoadedCluster cluster({.node_count = 20, .seed = seed, .completes_backfills = true});
+    cluster.start_all_clients(kNonVoter);
+    cluster.run_for(cluster.get_simulation().get_random_duration(1s, 2s));
+    cluster.get_network().set_link_faults(kNonVoter, {.packet_loss_probability = 0.2});
+    EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, kMaxStall));
+  }
+}
+
+TEST(DataPathTest, NodeWhoseReferencesAreSlowMeasuresOnePeerAtATime) {
+  check_rule("congested_node_keeps_measuring", [](LoadedCluster& cluster) {
+    for (const NodeId node : cluster.get_running_nodes()) {
+      if (node == kClient) cluster.get_network().set_link_faults(node, kSlowLink);
+      if (node != kClient) cluster.start_client(kClient, node);
+    }
+    cluster.run_for(10s);
+    const size_t echo_count = count_echoes(cluster, 30s, std::nullopt);
+    EXPECT_EQ(cluster.count_actions(), 0);
+    return echo_count <= 600;
+  });
+}
+
 TEST(DataPathTest, StalledEchoConnectionEvictsNobody) {
   check_rule("one_echo_connection", [](LoadedCluster& cluster) {
     cluster.get_network().set_frame_filter([](const FrameSummary& frame) {

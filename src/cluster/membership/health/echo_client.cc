@@ -33,7 +33,8 @@ double get_loss_rate(RetransmissionCounts counts) {
 }
 
 Task<PathMeasurement> EchoClient::measure_path(
-    NodeId peer, Timeouts timeouts, std::function<bool(const PathMeasurement&)> is_complete) {
+    NodeId peer, Timeouts timeouts, std::function<bool(const PathMeasurement&)> is_complete,
+    EchoPurpose purpose) {
   const TimePoint start_time = executor_.get_time();
   TimePoint reply_time = start_time;
   const auto get_deadline = [&] {
@@ -43,8 +44,10 @@ Task<PathMeasurement> EchoClient::measure_path(
   std::optional<RetransmissionCounts> peer_totals;
   PathMeasurement measurement;
   while (!is_complete(measurement)) {
-    const auto reply = co_await exchange_echo(peer, get_deadline());
+    const auto reply = co_await exchange_echo(peer, purpose, get_deadline());
+    if (reply && reply->is_declined) co_return PathMeasurement{.is_declined = true};
     if (reply) {
+      if (purpose == EchoPurpose::kNewInvestigation) purpose = EchoPurpose::kOpenInvestigation;
       reply_time = executor_.get_time();
       ++measurement.echo_count;
       const Duration round_trip = reply_time - start_time - measurement.elapsed;
@@ -67,8 +70,10 @@ Task<PathMeasurement> EchoClient::measure_path(
   co_return measurement;
 }
 
-Task<Result<EchoRequest::Reply>> EchoClient::exchange_echo(NodeId peer, TimePoint deadline) {
+Task<Result<EchoRequest::Reply>> EchoClient::exchange_echo(NodeId peer, EchoPurpose purpose,
+                                                           TimePoint deadline) {
   const auto exchange = std::make_shared<Exchange>();
+  exchange->purpose = purpose;
   for (uint32_t flow = answered_flows_[peer]; !exchange->result; ++flow) {
     const uint32_t connection = is_bug_planted("one_echo_connection") ? 0 : flow;
     executor_.spawn(call_peer(peer, {.deadline = deadline, .flow = connection}, exchange));
@@ -81,7 +86,7 @@ Task<Result<EchoRequest::Reply>> EchoClient::exchange_echo(NodeId peer, TimePoin
 }
 
 Task<> EchoClient::call_peer(NodeId peer, CallOptions options, std::shared_ptr<Exchange> exchange) {
-  const EchoRequest request{std::string(EchoRequest::kPaddingSize, '\0')};
+  const EchoRequest request{std::string(EchoRequest::kPaddingSize, '\0'), exchange->purpose};
   auto result = co_await endpoint_.call(peer, request, options);
   if (result) meter_.exclude_echo(EchoRequest::kPaddingSize);
   if (exchange->result) co_return;

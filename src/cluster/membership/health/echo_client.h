@@ -20,6 +20,7 @@ struct PathMeasurement {
   uint32_t stall_count = 0;      ///< The echoes that were slow enough for one.
   uint32_t near_peak_count = 0;  ///< The replies that had `is_near_peak`.
   bool is_peer_busy = false;
+  bool is_declined = false;     ///< See `EchoPurpose`.
   RetransmissionCounts counts;  ///< Of both directions.
 
   /// Without any echo, this is a lower bound.
@@ -43,15 +44,18 @@ class EchoClient {
 
   /// Sends one echo at a time, until `is_complete` holds or `timeouts` have passed.
   Task<PathMeasurement> measure_path(NodeId peer, Timeouts timeouts,
-                                     std::function<bool(const PathMeasurement&)> is_complete);
+                                     std::function<bool(const PathMeasurement&)> is_complete,
+                                     EchoPurpose purpose = EchoPurpose::kComparison);
 
  private:
   struct Exchange {
+    EchoPurpose purpose = EchoPurpose::kComparison;
     std::optional<Result<EchoRequest::Reply>> result;  ///< Of the first call that has ended.
     Condition finished;
   };
 
-  Task<Result<EchoRequest::Reply>> exchange_echo(NodeId peer, TimePoint deadline);
+  Task<Result<EchoRequest::Reply>> exchange_echo(NodeId peer, EchoPurpose purpose,
+                                                 TimePoint deadline);
   Task<> call_peer(NodeId peer, CallOptions options, std::shared_ptr<Exchange> exchange);
 
   Executor& executor_;

@@ -10,6 +10,12 @@
 
 namespace mayfly {
 
+enum class EchoPurpose : uint8_t {
+  kComparison,         ///< A reference or a verification.
+  kNewInvestigation,   ///< The receiver may decline it, if enough others are measuring it.
+  kOpenInvestigation,  ///< The receiver has answered the investigation's first echo.
+};
+
 /// One round trip of a measurement. The request and the reply each exceed a TCP segment.
 struct EchoRequest {
   static constexpr std::string_view kName = "membership.echo";
@@ -21,9 +27,11 @@ struct EchoRequest {
     bool is_busy = false;  ///< See `TrafficMeter`.
     bool is_near_peak = false;
     RetransmissionCounts totals;  ///< See `Transport::count_echo_retransmissions`.
+    bool is_declined = false;
   };
 
   std::string padding;
+  EchoPurpose purpose = EchoPurpose::kComparison;
 
   bool is_valid() const { return padding.size() <= kPaddingSize; }
 };

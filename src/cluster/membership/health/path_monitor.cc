@@ -13,6 +13,13 @@ namespace {
 constexpr Duration kMeasurementTimeout = 4500ms;
 constexpr Duration kSchedulingInterval = 250ms;
 constexpr size_t kMaxInvestigationCount = 4;
+/// After a measurement in which the references were slow too, one investigation runs at a time for
+/// this long, after a pause. Their echoes would add to the load on this node or on the network.
+constexpr Duration kCongestionDuration = 15s;
+constexpr Duration kCongestionPause = 2s;
+/// The echoes of all members would displace the data of a slow node, which would then seem idle.
+constexpr size_t kMaxInvestigatorCount = 4;
+constexpr Duration kInvestigatorRetention = 500ms;
 /// Of a metadata call. A transfer that began before the retirement has been repeated elsewhere.
 constexpr Duration kBlockedCallAge = 8s;
 
@@ -94,8 +101,10 @@ size_t PathMonitor::Observations::count_load_replies(Duration max_round_trip) co
 PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
   Endpoint& endpoint = context_.endpoint;
   endpoint.handle_calls<EchoRequest>(
-      [this](CallContext& call, EchoRequest) -> Task<Result<EchoRequest::Reply>> {
+      [this](CallContext& call, EchoRequest request) -> Task<Result<EchoRequest::Reply>> {
         meter_.exclude_echo(EchoRequest::kPaddingSize);
+        if (!admit_echo(call.sender, request.purpose))
+          co_return EchoRequest::Reply{.is_declined = true};
         co_return EchoRequest::Reply{std::string(EchoRequest::kPaddingSize, '\0'), meter_.is_busy(),
                                      meter_.is_near_peak(),
                                      context_.endpoint.count_echo_retransmissions(call.sender)};
@@ -109,6 +118,20 @@ PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
   endpoint.set_slow_call_observer(
       [this](NodeId peer, Duration age) { record_slow_call(peer, age); });
   context_.executor.spawn(run_scheduler());
+}
+
+bool PathMonitor::admit_echo(NodeId sender, EchoPurpose purpose) {
+  if (purpose == EchoPurpose::kComparison) return true;
+  const TimePoint now = context_.executor.get_time();
+  absl::erase_if(investigators_,
+                 [&](const auto& entry) { return now - entry.second >= kInvestigatorRetention; });
+  if (purpose == EchoPurpose::kNewInvestigation && !investigators_.contains(sender) &&
+      investigators_.size() >= kMaxInvestigatorCount &&
+      !is_bug_planted("all_members_send_echoes")) {
+    return false;
+  }
+  investigators_[sender] = now;
+  return true;
 }
 
 void PathMonitor::record_slow_call(NodeId peer, Duration age) {
@@ -134,7 +157,11 @@ Task<> PathMonitor::run_scheduler() {
 
 /// Chooses at random, so that the members together cover all slow peers soon.
 void PathMonitor::start_investigations() {
-  while (!slow_peers_.empty() && investigated_peers_.size() < kMaxInvestigationCount) {
+  const TimePoint now = context_.executor.get_time();
+  if (now < congestion_time_ + kCongestionPause) return;
+  const size_t max_count =
+      now < congestion_time_ + kCongestionDuration ? 1 : kMaxInvestigationCount;
+  while (!slow_peers_.empty() && investigated_peers_.size() < max_count) {
     const auto index = static_cast<ptrdiff_t>(context_.executor.get_random() % slow_peers_.size());
     const NodeId peer = slow_peers_.extract(std::next(slow_peers_.begin(), index)).value();
     if (!context_.view.is_member(peer)) continue;
@@ -147,7 +174,9 @@ Task<> PathMonitor::investigate_peer(NodeId peer) {
   const LeaseId lease_id = context_.view.get_lease_id(peer);
   Verdict previous;
   uint32_t equal_count = 0;
-  while (const std::optional<Verdict> verdict = co_await judge_path(peer, lease_id)) {
+  EchoPurpose purpose = EchoPurpose::kNewInvestigation;
+  while (const std::optional<Verdict> verdict = co_await judge_path(peer, lease_id, purpose)) {
+    purpose = EchoPurpose::kOpenInvestigation;
     equal_count = std::exchange(previous, *verdict) == *verdict ? equal_count + 1 : 1;
     if (verdict->may_be_saturated && equal_count < kSaturatedVerdictCount) continue;
     const DegradedPathReport report{peer, lease_id, verdict->has_failed};
@@ -165,7 +194,8 @@ Task<> PathMonitor::investigate_peer(NodeId peer) {
 }
 
 Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
-                                                                  LeaseId peer_lease_id) {
+                                                                  LeaseId peer_lease_id,
+                                                                  EchoPurpose purpose) {
   const View& view = context_.view;
   const auto is_cleared = [&](const PathMeasurement& measurement) {
     const Duration round_trip = measurement.get_mean_round_trip();
@@ -179,10 +209,11 @@ Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
   };
   const auto observations = std::make_shared<Observations>();
   context_.executor.spawn(collect_observations(peer, observations));
-  const PathMeasurement measurement =
-      co_await echoes_.measure_path(peer, {kMeasurementTimeout, kMeasurementTimeout}, is_cleared);
+  const PathMeasurement measurement = co_await echoes_.measure_path(
+      peer, {kMeasurementTimeout, kMeasurementTimeout}, is_cleared, purpose);
   observations->is_finished = true;
   observations->finished.notify_all();
+  if (measurement.is_declined) co_return std::nullopt;
 
   if (has_frequent_timeouts(measurement) || !is_cleared(measurement)) {
     spdlog::info(
@@ -222,7 +253,13 @@ Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
   if (is_bug_planted("references_ignored")) co_return verdict;
   const Comparison comparison =
       compare_with_references(peer, measurement, is_blocked, observations->references);
-  if (comparison == Comparison::kSimilar) co_return std::nullopt;
+  if (comparison == Comparison::kSimilar) {
+    if (get_median_round_trip(observations->references) >= kSlowRoundTrip &&
+        !is_bug_planted("congested_node_keeps_measuring")) {
+      congestion_time_ = context_.executor.get_time();
+    }
+    co_return std::nullopt;
+  }
   if (comparison == Comparison::kWorse || is_bug_planted("lossy_reporter_trusted"))
     co_return verdict;
   co_return co_await confirm_verdict(peer, verdict);

@@ -52,12 +52,14 @@ class PathMonitor {
   /// Of the path to a peer with those to the references.
   enum class Comparison : uint8_t { kSimilar, kNeedsConfirmation, kWorse };
 
+  /// Returns whether this node answers an echo of `sender` in full.
+  bool admit_echo(NodeId sender, EchoPurpose purpose);
   void record_slow_call(NodeId peer, Duration age);
   Task<> run_scheduler();
   void start_investigations();
   Task<> investigate_peer(NodeId peer);
   /// Returns nothing unless the path is degraded.
-  Task<std::optional<Verdict>> judge_path(NodeId peer, LeaseId peer_lease_id);
+  Task<std::optional<Verdict>> judge_path(NodeId peer, LeaseId peer_lease_id, EchoPurpose purpose);
   static Comparison compare_with_references(NodeId peer, const PathMeasurement& measurement,
                                             bool is_blocked,
                                             std::span<const PathMeasurement> references);
@@ -80,6 +82,8 @@ class PathMonitor {
   absl::btree_set<NodeId> slow_peers_;  ///< They await an investigation.
   absl::btree_set<NodeId> investigated_peers_;
   absl::btree_map<NodeId, DegradedPathReport> degraded_peers_;
+  absl::btree_map<NodeId, TimePoint> investigators_;  ///< Of this node, with their last echoes.
+  TimePoint congestion_time_ = TimePoint::min();      ///< When the references were last slow.
   Condition slow_call_recorded_;
 };
 
