@@ -203,6 +203,29 @@ TEST(CongestionTest, WidespreadLinkFailuresEvictOnlyIfTheyPersist) {
   EXPECT_EQ(count_evictions_after_congestion(40s), 6);
 }
 
+// As when the queue of node 8 overflows: all of its peers but one get through after a few seconds.
+TEST(CongestionTest, FailedLinkAmongRecoveringOnesEvictsOnlyIfItPersists) {
+  const auto count_evictions = [](Duration duration, std::string_view bug) {
+    constexpr NodeId kSaturated{8};
+    MembershipCluster cluster({.node_count = 12, .planted_bug = bug, .completes_backfills = true});
+    EXPECT_TRUE(cluster.wait_for_all_leases());
+    for (const NodeId peer : {NodeId{9}, NodeId{10}, NodeId{11}}) {
+      cluster.get_network().set_link_blocked(kSaturated, peer, true);
+      cluster.send_traffic(peer, kSaturated);
+    }
+    cluster.run_for(3500ms);
+    for (const NodeId peer : {NodeId{9}, NodeId{10}})
+      cluster.get_network().set_link_blocked(kSaturated, peer, false);
+    cluster.run_for(duration);
+    cluster.get_network().unblock_all_links();
+    cluster.run_for(10s);
+    return cluster.find_latest_membership().get_view().get_eviction_count();
+  };
+  EXPECT_EQ(count_evictions(15s, {}), 0);
+  EXPECT_EQ(count_evictions(15s, "recoveries_ignored"), 1);
+  EXPECT_EQ(count_evictions(22s, {}), 1);
+}
+
 TEST_F(EvictionTest, VoterWithoutALinkToTheLeaderCannotDeposeIt) {
   cluster.block_link(kLeader, kVoter);
   cluster.run_for(4200ms);  // Two leases, since the other voters hear it.

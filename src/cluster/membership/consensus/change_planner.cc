@@ -132,7 +132,7 @@ void ChangePlanner::record_change(const ViewChange& change) {
   for (const NodeId node : change.reinstated) term_->disks.clear_health(node);
   for (const JoinedNode& joined : change.joined) {
     term_->leases.reset_lease(joined.node);
-    term_->links.record_report(joined.node, {});
+    term_->links.clear_report(joined.node);
     term_->disks.clear_health(joined.node);
     term_->processors.record_health(joined.node, {});
   }

@@ -15,6 +15,8 @@ constexpr Duration kEvaluationInterval = 250ms;
 /// Congestion is assumed if more evictions than this would be needed to remove all failed links.
 constexpr size_t kMaxFaultyNodeCount = 4;
 constexpr Duration kMaxCongestionDuration = 20s;
+/// While so many links have recovered within `kMaxCongestionDuration`, a failure must last as long.
+constexpr size_t kMinRecoveredLinkCount = 2;
 /// Lets the other reports of a congestion arrive before the first one counts.
 constexpr Duration kMinPathReportAge = 400ms;
 constexpr Duration kPathReportLifetime = 2s;
@@ -38,6 +40,12 @@ void LinkMonitor::record_report(NodeId reporter, std::span<const NodeId> unreach
   for (const NodeId peer : unreachable_peers) {
     if (!is_renewing(peer)) continue;
     current[peer] = previous.contains(peer) ? previous.at(peer) : leases_.get_service_time();
+  }
+  // A report is truncated to a maximum size, so only a shorter one proves a recovery.
+  const bool is_shorter = unreachable_peers.size() < previous.size();
+  for (const auto& [peer, failure_time] : previous) {
+    if (is_shorter && !current.contains(peer) && is_renewing(peer))
+      recovery_times_[std::minmax(reporter, peer)] = leases_.get_service_time();
   }
   reports_[reporter] = std::move(current);
 }
@@ -63,12 +71,17 @@ void LinkMonitor::evaluate_failed_links() {
   const Duration now = leases_.get_service_time();
   reported_peers_.clear();
   failed_peers_.clear();
+  absl::erase_if(recovery_times_,
+                 [&](const auto& entry) { return now - entry.second >= kMaxCongestionDuration; });
+  const bool are_links_recovering =
+      recovery_times_.size() >= kMinRecoveredLinkCount && !is_bug_planted("recoveries_ignored");
+  const Duration min_duration = are_links_recovering ? kMaxCongestionDuration : kMinFailureDuration;
   for (const auto& [reporter, failure_times] : reports_) {
     for (const auto& [peer, failure_time] : failure_times) {
       if (!is_renewing(reporter) || !is_renewing(peer)) continue;
       reported_peers_[reporter].insert(peer);
       reported_peers_[peer].insert(reporter);
-      if (now - failure_time < kMinFailureDuration) continue;
+      if (now - failure_time < min_duration) continue;
       failed_peers_[reporter].insert(peer);
       failed_peers_[peer].insert(reporter);
     }

@@ -29,13 +29,17 @@ bool holds_last_copy(const View& view, NodeId node);
 ///
 /// Failures that no few nodes explain mean congestion, as when all nodes first connect to each
 /// other and overflow the network's address tables. Evictions would add load, so that time does not
-/// count until it has lasted too long for congestion. Many degraded paths never count.
+/// count until it has lasted too long for congestion. Many degraded paths never count. Links that
+/// recover by themselves mean congestion too: an overflowing queue silences many connections for a
+/// few seconds, and one of them by chance for longer.
 class LinkMonitor {
  public:
   LinkMonitor(const View& view, const LeaseTable& leases) : view_(view), leases_(leases) {}
 
   /// Replaces the previous report of `reporter`.
   void record_report(NodeId reporter, std::span<const NodeId> unreachable_peers);
+
+  void clear_report(NodeId reporter) { reports_.erase(reporter); }
 
   /// The report expires unless it is repeated.
   void record_degraded_path(NodeId reporter, const DegradedPathReport& report);
@@ -80,6 +84,8 @@ class LinkMonitor {
   const LeaseTable& leases_;
   absl::btree_map<NodeId, FailureTimes> reports_;
   absl::btree_map<std::pair<NodeId, NodeId>, ReportPeriod> path_reports_;  ///< By peer, reporter.
+  /// When links that were reported as failed last recovered, by their nodes in ascending order.
+  absl::btree_map<std::pair<NodeId, NodeId>, Duration> recovery_times_;
   Duration next_evaluation_time_{};
   std::optional<Duration> congestion_start_time_;  ///< Stays set until no link has failed.
   Duration congestion_end_time_{};

@@ -166,13 +166,18 @@ std::vector<NodeId> LeaseHolder::probe_unreachable_members() {
   std::vector<NodeId> peers = context_.endpoint.get_unreachable_peers();
   std::erase_if(peers, [&](NodeId peer) { return !context_.view.is_member(peer); });
   peers.resize(std::min(peers.size(), kMaxReportedPeers));
-  for (const NodeId peer : peers) context_.executor.spawn(probe_link(peer));
+  // On a lossy link, any one connection can wait for retransmissions for many seconds.
+  for (const NodeId peer : peers) {
+    for (uint32_t flow = 0; flow < kControlConnectionCount; ++flow)
+      context_.executor.spawn(probe_link(peer, flow));
+  }
   return peers;
 }
 
-Task<> LeaseHolder::probe_link(NodeId peer) {
+Task<> LeaseHolder::probe_link(NodeId peer, uint32_t flow) {
   const TimePoint deadline = context_.executor.get_time() + get_retry_interval();
-  std::ignore = co_await context_.endpoint.call(peer, LinkProbe{}, {.deadline = deadline});
+  std::ignore =
+      co_await context_.endpoint.call(peer, LinkProbe{}, {.deadline = deadline, .flow = flow});
 }
 
 Task<> LeaseHolder::request_lease(NodeId target, uint32_t flow, RenewalRequest request) {

@@ -39,7 +39,7 @@ class LeaseHolder {
   void send_requests();
   NodeId select_alternative_target();
   std::vector<NodeId> probe_unreachable_members();
-  Task<> probe_link(NodeId peer);
+  Task<> probe_link(NodeId peer, uint32_t flow);
   Task<> request_lease(NodeId target, uint32_t flow, RenewalRequest request);
   void probe_predecessor(const JoinedNode& predecessor);
   std::optional<Incarnation> get_exited_predecessor() const;
