@@ -111,8 +111,8 @@ void MetadataService::handle_snapshot_calls(ShardServer& server) {
 std::shared_ptr<MetadataShard> MetadataService::create_shard(
     std::shared_ptr<PrimaryShard> primary) {
   return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_,
-                                         importer_, evictions_, survivors_, released_handles_,
-                                         pins_);
+                                         trim_call_total_, importer_, evictions_, survivors_,
+                                         released_handles_, pins_);
 }
 
 std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& attempt) {

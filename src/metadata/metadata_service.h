@@ -30,6 +30,7 @@ class MetadataService {
   PossibleSurvivors survivors_{context_};
   ReleasedHandles released_handles_{context_, evictions_};
   InodePins pins_{context_};
+  size_t trim_call_total_ = 0;
   size_t holder_total_ = 0;
   Importer importer_{context_};
   std::vector<uint32_t> first_domain_ids_;  ///< Of each shard's primary in epoch 1.

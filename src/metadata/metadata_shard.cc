@@ -19,8 +19,8 @@ void FileLatch::Releaser::operator()(MetadataShard* shard) const {
 
 MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
                              std::shared_ptr<PrimaryShard> primary, size_t& holder_total,
-                             Importer& importer, const EvictionLog& evictions,
-                             const PossibleSurvivors& survivors,
+                             size_t& trim_call_total, Importer& importer,
+                             const EvictionLog& evictions, const PossibleSurvivors& survivors,
                              const ReleasedHandles& released_handles, const InodePins& pins)
     : context_(context),
       client_(client),
@@ -28,6 +28,7 @@ MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
       survivors_(survivors),
       released_handles_(released_handles),
       pins_(pins),
+      trim_call_total_(trim_call_total),
       primary_(std::move(primary)),
       holders_(std::make_shared<HolderTable>(context, primary_, holder_total, evictions)),
       relays_(std::make_shared<RelayTable>()),

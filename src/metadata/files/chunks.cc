@@ -13,7 +13,11 @@
 namespace mayfly {
 namespace {
 
-constexpr size_t kTrimConcurrency = 32;
+constexpr size_t kMinTrimConcurrency = 32;
+/// A trim takes this many rounds of calls, as far as the node's total of calls permits.
+constexpr size_t kTrimRoundCount = 8;
+/// Each call needs about half of this, so they take half of the metadata cache's budget at most.
+constexpr uint64_t kBudgetBytesPerTrimCall = 4 * kKiB;
 
 std::vector<ShardId> list_chunk_shards(const MetadataShard& shard, const FileChunks& chunks,
                                        uint64_t offset) {
@@ -234,9 +238,17 @@ bool has_remote_chunks(const Inode& inode) { return inode.chunk_limit > 1 || ino
 Task<Status> trim_chunks(MetadataShard& shard, FileChunks chunks, uint64_t offset) {
   std::vector<ShardId> shards = list_chunk_shards(shard, chunks, offset);
   std::erase(shards, get_inode_shard(chunks.file));
-  co_return co_await run_concurrently(shards.size(), kTrimConcurrency, [&](size_t index) {
-    return shard.update_shard(shards[index], TrimData{chunks.file, offset});
-  });
+  const size_t max_total =
+      shard.get_context().budget.metadata_cache_bytes / kBudgetBytesPerTrimCall;
+  const size_t extra_count =
+      std::min(shards.size() / kTrimRoundCount, max_total - shard.get_trim_call_total());
+  shard.get_trim_call_total() += extra_count;
+  const Status status = co_await run_concurrently(
+      shards.size(), kMinTrimConcurrency + extra_count, [&](size_t index) {
+        return shard.update_shard(shards[index], TrimData{chunks.file, offset});
+      });
+  shard.get_trim_call_total() -= extra_count;
+  co_return status;
 }
 
 Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode,

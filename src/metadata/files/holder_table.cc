@@ -11,7 +11,6 @@
 namespace mayfly {
 namespace {
 
-constexpr size_t kCallConcurrency = 64;
 constexpr size_t kShrinkBatchSize = 256;
 
 /// The tables take a quarter of the metadata cache budget.

@@ -9,6 +9,9 @@
 
 namespace mayfly {
 
+/// How many nodes a primary calls at once about one file.
+inline constexpr size_t kCallConcurrency = 256;
+
 /// Selects the nodes that a recall reaches.
 enum class RecallScope : uint8_t {
   kName,        ///< Those that cache the file's entry.

@@ -12,8 +12,6 @@
 namespace mayfly {
 namespace {
 
-constexpr size_t kCallConcurrency = 64;
-
 /// A round with fewer calls costs less than the delay that would let more closes share it.
 constexpr size_t kMinBatchedCallCount = 4;
 

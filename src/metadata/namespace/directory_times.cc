@@ -9,9 +9,7 @@
 namespace mayfly {
 namespace {
 
-constexpr size_t kCallConcurrency = 64;
-
-/// Limits the flushes of a directory to 5,000 a second while many nodes change and list it.
+/// Limits the flushes of a shard to 5,000 a second while many nodes change and list a directory.
 constexpr Duration kFlushPace = 200us;
 constexpr size_t kMaxUnpacedWriterCount = 8;
 
@@ -25,8 +23,13 @@ void apply_entry_changes(Inode& directory, const EntryChanges& changes) {
 }
 
 Task<Status> flush_entry_writers(MetadataShard& shard, FileId directory, size_t writer_count) {
-  if (writer_count > kMaxUnpacedWriterCount) co_await sleep_for(writer_count * kFlushPace);
   const NodeContext& context = shard.get_context();
+  if (writer_count > kMaxUnpacedWriterCount) {
+    const TimePoint now = context.executor.get_time();
+    const TimePoint start_time = std::max(now, shard.get_next_flush_time());
+    shard.get_next_flush_time() = start_time + writer_count * kFlushPace;
+    if (start_time > now) co_await sleep_for(start_time - now);
+  }
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(directory));
   const auto flush_writer = [&](size_t index) -> Task<Status> {
     const LeasedNode writer = inode.entry_writers[index].node;

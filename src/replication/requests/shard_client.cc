@@ -12,7 +12,8 @@ namespace {
 /// ends that wait, so the read is repeated.
 constexpr Duration kLocalReadTimeout = 2s;
 
-constexpr size_t kBatchConcurrency = 16;
+/// A batch in flight takes about 10 KiB. Each so many nodes cost a fan-out another round trip.
+constexpr size_t kBatchConcurrency = 128;
 
 /// Bounds a mutation's wait for migrations or re-protection to free space. The timeout restarts
 /// whenever re-protection has completed a shard, and while a copy is leaving a holder of the

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "base/condition.h"
 #include "runtime/tcp/acceptor.h"
 #include "runtime/tcp/connection.h"
 #include "runtime/tcp/socket.h"
@@ -14,6 +15,11 @@ namespace {
 
 constexpr Duration kMinReconnectDelay = 10ms;
 constexpr Duration kMaxReconnectDelay = 250ms;
+
+/// A new connection costs its first request three round trips, and a mutation crosses two. So those
+/// for metadata are opened ahead, one at each interval, once the first leases have had their turn.
+constexpr Duration kPreconnectDelay = 100ms;
+constexpr Duration kPreconnectInterval = 1ms;
 
 /// Unauthenticated connections allowed beyond all that the peers can open at once.
 constexpr uint64_t kSpareHandshakeCount = 64;
@@ -40,6 +46,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
         add_incoming_connection(std::move(socket));
       });
     });
+    executor_.post([this] { executor_.spawn(preconnect_peers()); });
   }
 
   void set_router(Router router) override { router_ = std::move(router); }
@@ -50,14 +57,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
         flow % count_connections(channel) + ((flow & kBulkFlow) != 0 ? kFirstBulkIndex : 0);
     const ConnectionKey key{peer, channel, static_cast<uint8_t>(index)};
     const std::lock_guard lock(mutex_);
-    ConnectionPointer& connection = outgoing_[key];
-    if (!connection) {
-      connection = create_connection();
-      const Peer& state = peers_[peer.value];
-      connection->start_outgoing(key, state.address,
-                                 std::max(state.reconnect_time - executor_.get_time(), 0ns));
-    }
-    connection->send_frame(std::move(frame));
+    open_connection(key).send_frame(std::move(frame));
   }
 
   void send_reply(Origin origin, Frame frame) override {
@@ -151,6 +151,35 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     const uint64_t id = next_connection_id_++;
     ConnectionOwner& owner = *this;
     return std::make_shared<Connection>(owner, executor_.get_thread(id), id);
+  }
+
+  /// Returns the connection `key`, which may exist already. The caller holds `mutex_`.
+  Connection& open_connection(ConnectionKey key) {
+    ConnectionPointer& connection = outgoing_[key];
+    if (!connection) {
+      connection = create_connection();
+      const Peer& peer = peers_[key.peer.value];
+      connection->start_outgoing(key, peer.address,
+                                 std::max(peer.reconnect_time - executor_.get_time(), 0ns));
+    }
+    return *connection;
+  }
+
+  /// Skips the peers on this host: their round trips are short, and they may be very many.
+  Task<> preconnect_peers() {
+    const auto get_host = [&](uint32_t rank) {
+      const std::string_view address = options_.addresses[rank];
+      return address.substr(0, address.rfind(':'));
+    };
+    const auto count = static_cast<uint32_t>(options_.addresses.size());
+    Duration delay = kPreconnectDelay;
+    for (uint32_t distance = 1; distance < count; ++distance) {
+      const NodeId peer{(options_.self.value + distance) % count};
+      if (get_host(peer.value) == get_host(options_.self.value)) continue;
+      co_await sleep_for(std::exchange(delay, kPreconnectInterval));
+      const std::lock_guard lock(mutex_);
+      open_connection({peer, Channel::kMetadata, 0});
+    }
   }
 
   void add_incoming_connection(FileDescriptor socket) {

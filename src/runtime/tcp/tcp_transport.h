@@ -31,7 +31,8 @@ struct TcpTransportOptions {
 };
 
 /// Returns a transport over authenticated TCP connections (docs/wire-format.md), which it opens on
-/// first use. It accepts connections on `listener` from the first call of `set_receiver`.
+/// first use, except for those for metadata to other hosts. It opens these, and accepts connections
+/// on `listener`, from the first call of `set_receiver`.
 ///
 /// Thread-safe. Destroy the transport after `executor.stop()` and before the executor.
 Result<std::unique_ptr<Transport>> create_tcp_transport(ThreadedExecutor& executor,

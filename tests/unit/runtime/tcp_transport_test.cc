@@ -31,6 +31,18 @@ TEST(TcpTransportTest, CarriesRequestsAndRepliesOnEveryChannel) {
   }
 }
 
+TEST(TcpTransportTest, OpensTheMetadataConnectionAheadOnlyToOtherHosts) {
+  LoopbackCluster cluster(3);
+  const LoopbackListener other_host{*bind_listener({"127.0.0.2", 0})};
+  cluster.options.addresses[2] = other_host.address.to_string();
+  const auto node = cluster.start_node(0);
+  const FileDescriptor socket = other_host.wait_for_connection();
+  Handshake handshake(cluster.secret);
+  ASSERT_TRUE(wait_until([&] { return *handshake.advance(socket.get()); }));
+  EXPECT_EQ(handshake.get_identity().channel, static_cast<uint8_t>(Channel::kMetadata));
+  EXPECT_FALSE(*accept_connection(cluster.listeners[1].socket.get()));
+}
+
 TEST(TcpTransportTest, CountsAcknowledgedBytesOnce) {
   LoopbackCluster cluster(2);
   const auto server = cluster.start_node(0);
