@@ -218,7 +218,22 @@ def change_mounts(directory):
         call_libc("umount2", bytes(directory), MNT_DETACH)
 
 
-def query_sizes_beside_mount_changes(daemon_pid, mount, directory):
+def get_read_byte_count():
+    return int(Path("/proc/self/io").read_text().split()[1])
+
+
+def count_table_reads(call_count):
+    """Returns how often each of `call_count` calls that follow a change reads the mount table."""
+    table_size, read_counts = len(Path("/proc/self/mountinfo").read_bytes()), []
+    while len(read_counts) < call_count:
+        previous_count = get_read_byte_count()
+        assert os.access("tree/file", os.R_OK)
+        if read_count := round((get_read_byte_count() - previous_count) / table_size):
+            read_counts.append(read_count)
+    return read_counts
+
+
+def count_reads_beside_mount_changes(daemon_pid, directory):
     for _ in range(200):  # A read of the mount table then outlasts a change.
         call_libc("mount", b"tmpfs", bytes(directory), b"tmpfs", 0, None)
     with contextlib.ExitStack() as stack:
@@ -227,7 +242,7 @@ def query_sizes_beside_mount_changes(daemon_pid, mount, directory):
             client = stack.enter_context(Client(directory))
             client.call(os.getpid)
             client.start_call(change_mounts, directory / str(index))
-        return run_without_daemon(daemon_pid, lambda: [query_sizes(mount) for _ in range(200)])
+        return run_without_daemon(daemon_pid, count_table_reads, 100)
 
 
 @needs_root
@@ -236,8 +251,8 @@ def test_changes_of_other_mounts_cost_no_request(live_store, tmp_path):
     mount, directory = live_store.mounts[0], tmp_path / "other"
     directory.mkdir()
     with Client(mount, ["unshare", "--mount", *FAST_PATH_PREFIX]) as client:
-        assert client.call(query_sizes_beside_mount_changes, live_store.get_node(0)["pid"], mount,
-                           directory) == 200 * [[4, 4]]
+        assert client.call(count_reads_beside_mount_changes, live_store.get_node(0)["pid"],
+                           directory) == 100 * [1]
 
 
 @needs_root
