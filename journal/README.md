@@ -167,6 +167,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a clock step backwards, half a generation replaced the checkpoint](bugs/checkpoint-clock-step-mixes-generations.md)
 - [`mayfly checkpoint` fails if a cut takes over 2 s](bugs/checkpoint-command-times-out.md)
 - [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
+- [A log in the checkpoint's `ARCHIVE_DIR` was replaced by a commit, or prevented every restart](bugs/checkpoint-commit-replaces-job-log.md)
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
 - [A complete replacement of an earlier result counts as partial](bugs/checkpoint-complete-replacement-is-partial.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)

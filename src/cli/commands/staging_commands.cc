@@ -65,6 +65,20 @@ Status check_outside_mount(const Transfer& transfer, const std::filesystem::path
   return {};
 }
 
+std::vector<std::string> list_report_paths(const Arguments& arguments) {
+  const ReportPaths& reports = arguments.staging.report_paths;
+  std::vector<std::string> paths = arguments.summary_paths;
+  paths.insert(paths.end(), {reports.report, reports.checksum_list});
+  if (arguments.subcommand == Subcommand::kRun && !reports.report.empty())
+    paths.insert(paths.end(), {reports.report + ".carried", reports.report + ".carried-index"});
+  std::erase(paths, "");
+  for (std::string& path : paths) {
+    if (Result<std::string> absolute_path = make_absolute_path(path))
+      path = *std::move(absolute_path);
+  }
+  return paths;
+}
+
 }  // namespace
 
 Result<StoreAccess> connect_to_store(const std::filesystem::path& state_directory) {
@@ -138,20 +152,6 @@ std::vector<std::string> list_store_mounts(const StoreAccess& store) {
   add_mount(store.get_nearest_node().mount);
   for (const NodeDescription& node : store.nodes) add_mount(node.mount);
   return {mounts.begin(), mounts.end()};
-}
-
-std::vector<std::string> list_report_paths(const Arguments& arguments) {
-  const ReportPaths& reports = arguments.staging.report_paths;
-  std::vector<std::string> paths = arguments.summary_paths;
-  paths.insert(paths.end(), {reports.report, reports.checksum_list});
-  if (arguments.subcommand == Subcommand::kRun && !reports.report.empty())
-    paths.insert(paths.end(), {reports.report + ".carried", reports.report + ".carried-index"});
-  std::erase(paths, "");
-  for (std::string& path : paths) {
-    if (Result<std::string> absolute_path = make_absolute_path(path))
-      path = *std::move(absolute_path);
-  }
-  return paths;
 }
 
 // Slurm puts the job's log into the directory of submission, where it would be a changing input.

@@ -36,10 +36,8 @@ Result<MountSurvey> survey_store_nodes(const StoreAccess& store,
 /// Returns `Transfer::store_mounts`.
 std::vector<std::string> list_store_mounts(const StoreAccess& store);
 
-/// Returns the absolute paths of the reports and summaries that the command of `arguments` writes.
-std::vector<std::string> list_report_paths(const Arguments& arguments);
-
-/// Returns those of `list_report_paths`, and those of the job's logs outside `store`.
+/// Returns the absolute paths of the reports and summaries that the command of `arguments` writes,
+/// and of the job's logs outside `store`.
 std::vector<std::string> list_reserved_paths(const Arguments& arguments, const StoreAccess& store);
 
 /// Implements `mayfly stage-in` and `mayfly stage-out`.

@@ -229,7 +229,7 @@ Status JobStaging::check_paths() {
     // This process decides what is restored, even if its host is no node.
     if (transfer.is_checkpoint && transfer.mount)
       RETURN_IF_ERROR(MountChecker().check_mount(*transfer.mount));
-    reserve_paths(transfer);
+    reserve_report_paths(transfer, plan_.reserved_paths);
   }
   StageOutPolicy& policy = plan_.policy;
   policy.report_mount = find_report_mount();
@@ -239,12 +239,6 @@ Status JobStaging::check_paths() {
   if (store_.get_local_nodes().empty()) return {};
   ASSIGN_OR_RETURN(policy.fallback_mount, inspect_destination(policy.fallback_directory));
   return {};
-}
-
-/// A log in a checkpoint directory may be a part of the program's state.
-void JobStaging::reserve_paths(Transfer& transfer) const {
-  reserve_report_paths(
-      transfer, transfer.is_checkpoint ? list_report_paths(arguments_) : plan_.reserved_paths);
 }
 
 /// A report elsewhere may be on a local disk, and then goes to that of the node that writes it.
@@ -297,7 +291,7 @@ Status JobStaging::stage_in() {
 Result<std::vector<FileRecord>> JobStaging::list_input_files(Transfer stage_in,
                                                              const std::string& directory) const {
   const StagingClientOptions options = make_client_options();
-  reserve_paths(stage_in);
+  reserve_report_paths(stage_in, plan_.reserved_paths);
   ASSIGN_OR_RETURN(const MountSurvey survey,
                    survey_store_nodes(store_, stage_in.archive_directory, options));
   stage_in.mount = survey.mount;
@@ -413,7 +407,7 @@ Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   staging::assign_job_input_layouts(transfers, plan_.transfers);
   Status mount_status;
   for (Transfer& transfer : transfers) {
-    reserve_paths(transfer);
+    reserve_report_paths(transfer, plan_.reserved_paths);
     ASSIGN_OR_RETURN(const MountSurvey survey,
                      survey_store_nodes(store_, transfer.archive_directory, options));
     transfer.mount = survey.mount;

@@ -62,7 +62,6 @@ class JobStaging {
   Status finish_stage_in();
 
  private:
-  void reserve_paths(Transfer& transfer) const;
   StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
   Result<std::vector<FileRecord>> list_input_files(Transfer stage_in,

@@ -4,6 +4,7 @@
 
 #include "staging/archive/change_time.h"
 #include "staging/precopy/hidden_names.h"
+#include "staging/report/job_report.h"
 #include "staging/transfer/paths.h"
 #include "staging/transfer/progress.h"
 
@@ -74,12 +75,18 @@ Result<bool> check_committed_files(Archive& archive, const std::string& path,
   };
   RETURN_IF_ERROR(run_archive_step(archive, {copies.size(), check_copy}, options));
   if (std::ranges::count(states, FileState::kMissing) == std::ssize(states)) return false;
+  // The restore leaves a log out, so the next commit would remove it.
+  Transfer checkpoint{.direction = Direction::kStageOut, .archive_directory = path};
+  if (options.precedes_restart) reserve_report_paths(checkpoint, options.reserved_paths);
   std::vector<std::string> names;
   for (size_t index = 0; index < copies.size(); ++index) {
-    if (states[index] == FileState::kIntact) continue;
-    names.push_back(
-        fmt::format("{:?} {}", copies[index].first,
-                    states[index] == FileState::kMissing ? "is missing" : "has changed"));
+    const std::string& name = copies[index].first;
+    if (states[index] != FileState::kIntact) {
+      names.push_back(fmt::format(
+          "{:?} {}", name, states[index] == FileState::kMissing ? "is missing" : "has changed"));
+    } else if (std::ranges::count(checkpoint.reserved_paths, name) != 0) {
+      names.push_back(fmt::format("{:?} is now a log or report of the job", name));
+    }
   }
   if (names.empty()) {
     RETURN_IF_ERROR(check_unclosed_files(path, manifest.entries, options));

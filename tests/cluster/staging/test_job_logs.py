@@ -1,5 +1,7 @@
 """No stage-out or recovery replaces a log that the job writes in the archive."""
 
+import subprocess
+
 import pytest
 
 from support.expected_failures import require_success
@@ -123,3 +125,31 @@ def test_restart_keeps_the_log(store, log, tmp_path, options):
     assert log.read_text() == "first\nsecond\nresult\n"
     assert result.returncode == 123 and "a report or log of the job has its path" in result.stderr
     assert read_kept_results(log) == {"result\n"}
+
+
+def run_checkpoint_job(store, log, script, output, expected_code=0):
+    script = f'mkdir -p "$MAYFLY_ROOT/state"; cd "$MAYFLY_ROOT/state"; {script}'
+    return store.run_job(2, "--checkpoint", "/state", log.parent, "--", "sh", "-c", script,
+                         stdout=output, expected_code=expected_code)
+
+
+def test_log_is_no_part_of_a_checkpoint(store, log):
+    with open(log, "a") as output:
+        for _ in range(3):
+            run_checkpoint_job(store, log, "echo 1 >> step; echo * $(cat step)", output)
+    assert log.read_text() == "step 1\nstep 1 1\nstep 1 1 1\n"
+
+
+def test_checkpoint_with_the_path_of_the_log_is_not_committed(store, log):
+    with open(log, "a") as output:
+        result = run_checkpoint_job(store, log, "echo state > job.log; echo output", output, 123)
+    assert log.read_text() == "output\n"
+    assert "job.log" in result.stderr
+
+
+def test_committed_file_of_a_checkpoint_cannot_become_the_log(store, log):
+    run_checkpoint_job(store, log, "echo state | tee step > job.log", subprocess.PIPE)
+    with open(log, "a") as output:
+        result = run_checkpoint_job(store, log, "echo 2 > step", output, 122)
+    assert log.read_text() == "state\n"
+    assert '"job.log" is now a log' in result.stderr
