@@ -54,6 +54,8 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--large-size", default="8MiB", help="of each process's file")
     group.add_argument("--no-preload", action="store_true", help="use FUSE alone")
     group.add_argument("--raw-seconds", type=float, default=5.0, help="for each message size")
+    group.add_argument("--segment-bytes", type=int, default=0,
+                       help="the largest segment of raw TCP, 0 for the MTU's; daemons use 8960")
 
     group = parser.add_argument_group("main-job")
     group.add_argument("--projections", type=int, default=64, help="of each node")
@@ -128,7 +130,8 @@ def run_storm(hosts: Hosts, arguments: argparse.Namespace, store_arguments: list
             arguments.patterns, arguments.victim, arguments.fill, arguments.processes,
             arguments.steady_seconds, arguments.max_load_seconds))
     else:
-        measure_raw_tcp(hosts, arguments.processes, arguments.raw_seconds)
+        measure_raw_tcp(hosts, arguments.processes, arguments.raw_seconds,
+                        arguments.segment_bytes)
 
 
 def main() -> None:

@@ -27,12 +27,13 @@ class Link:
     partial_request_size: int = 0
 
 
-def connect_all_hosts(hosts: Hosts, cleanup: ExitStack) -> list[Link]:
+def connect_all_hosts(hosts: Hosts, segment_bytes: int, cleanup: ExitStack) -> list[Link]:
     """Opens a connection in each direction between any two hosts."""
     local_address = (hosts.local_address, hosts.coordinator[1] + RAW_TCP_PORT_OFFSET)
     with (socket.create_server(local_address, backlog=hosts.count) as listener,
           ThreadPoolExecutor(CONNECT_THREAD_COUNT) as pool):
         listener.settimeout(TIMEOUT_SECONDS)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, segment_bytes)
         addresses = hosts.all_gather(local_address)
         del addresses[hosts.index]
         random.shuffle(addresses)
@@ -110,11 +111,12 @@ def measure_request_rate(hosts: Hosts, links: list[Link], request_size: int, con
     return float(sum(reply_counts.result()) / duration_seconds)
 
 
-def measure_raw_tcp(hosts: Hosts, concurrency: int, duration_seconds: float) -> None:
+def measure_raw_tcp(hosts: Hosts, concurrency: int, duration_seconds: float,
+                    segment_bytes: int) -> None:
     with ExitStack() as cleanup:
         hosts.wait_for_all()
         start_time = time.monotonic()
-        links = connect_all_hosts(hosts, cleanup)
+        links = connect_all_hosts(hosts, segment_bytes, cleanup)
         hosts.wait_for_all()
         connect_seconds = time.monotonic() - start_time
         small_rate, mib_rate = (
