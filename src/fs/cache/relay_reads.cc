@@ -4,19 +4,18 @@
 #include "base/task_group.h"
 #include "fs/cache/block_cache.h"
 #include "fs/io/chunk_reads.h"
+#include "fs/io/hedged_read.h"
 
 namespace mayfly {
 namespace {
 
-/// A relay answers with EAGAIN after this time, so that a stalled node makes only its own children
-/// time out, and not all of its descendants.
-constexpr Duration kMaxRelayWait = 200ms;
-constexpr Duration kMinCallTimeout = 1s;
-constexpr Duration kMaxCallTimeout = 10s;
-constexpr int kCallTimeoutFactor = 4;
-constexpr int kLatencyDecayDivisor = 64;
-/// A node that has not answered gets no further request for this time.
-constexpr Duration kUnresponsiveTime = 5s;
+/// A relay answers with EAGAIN before the `TransferMonitor` counts the call as late, so that a
+/// stalled node is blamed, and not all of its descendants.
+constexpr Duration kMaxRelayWait = 80ms;
+/// A relay may be unable to reach a holder that this node can reach.
+constexpr Duration kRelayTimeout = 10s;
+/// After this time the reader gives up on a plan, so that it can read the backup.
+constexpr Duration kPlanTimeout = 2s;
 
 /// A node accepts a second child while it has sent at most this share of what it has received.
 constexpr uint64_t kSendAllowancePercent = 105;
@@ -42,6 +41,44 @@ bool has_local_copy(const Client& client, ShardId shard) {
           assignment.state == ShardState::kProtected);
 }
 
+ReadTask call_relay(Client& client, NodeId relay, ReadRelayedData request, TimePoint deadline) {
+  const uint32_t flow = request.range.end - request.range.begin >= kMinBulkBytes ? kBulkFlow : 0;
+  const CallOptions options{deadline, flow};
+  CO_ASSIGN_OR_RETURN(BlockList blocks,
+                      co_await client.node.endpoint.call(relay, request, options));
+  if (!co_await are_blocks_intact(blocks, request.range)) co_return Error{EIO};
+  co_return blocks;
+}
+
+/// Reads from the first of `relays` that has the data, or else from the shard's copies. A late
+/// call is repeated at the next source.
+ReadTask read_source(Client& client, ReadRelayedData request, std::vector<NodeId> relays,
+                     RequestScope scope) {
+  const FileRange range = request.range;
+  const FileRef file = client.cache.get_file(range.file);
+  const NodeContext& node = client.node;
+  const ChunkMap map{node.layout, range.file, file->inode.local_range};
+  const ShardId shard = map.find_piece(range.begin).shard;
+  while (!relays.empty()) {
+    const NodeId relay = relays.front();
+    relays.erase(relays.begin());
+    const TimePoint deadline =
+        std::min(scope.deadline.get_earliest_time(), node.executor.get_time() + kRelayTimeout);
+    while (node.get_view().is_member(relay) && node.executor.get_time() < deadline &&
+           client.transfers->get_peer_state(relay) != PeerState::kLate) {
+      const NodeId next =
+          relays.empty() ? node.get_view().get_assignment(shard).primary.node : relays.front();
+      AlternativeRead alternative{next, read_source(client, request, relays, scope)};
+      Result<BlockList> blocks = co_await read_with_hedging(
+          *client.transfers, relay, range.end - range.begin,
+          call_relay(client, relay, request, deadline), std::move(alternative));
+      if (blocks) co_return blocks;
+      if (blocks.get_code() != EAGAIN) break;
+    }
+  }
+  co_return co_await read_chunks(client, *file, range, file->backup_reads, scope);
+}
+
 /// Divides the sources that have relays into parts of at most `kRelayPartSize`.
 std::vector<RelaySource> split_sources(const std::vector<RelaySource>& sources) {
   std::vector<RelaySource> parts;
@@ -63,8 +100,7 @@ RelayReads::RelayReads(Client& client, AcquireReplyMemory acquire_reply_memory)
 }
 
 bool RelayReads::is_hot(const Client& client, const FileState& file) {
-  return file.backup_reads && file.backup_reads->is_hot && client.blocks.has_table() &&
-         !is_bug_planted("hot_files_not_relayed");
+  return needs_relays(client.node.get_view(), file.backup_reads) && client.blocks.has_table();
 }
 
 Task<Result<BlockList>> RelayReads::read_range(const FileState& file, uint64_t version,
@@ -105,7 +141,8 @@ Task<Status> RelayReads::read_piece(const FileState& file, uint64_t version, Chu
     Result<BlockList> result = Error{EIO};
     if (reply.blocks && co_await are_blocks_intact(*reply.blocks, transfer.range))
       result = *std::move(reply.blocks);
-    if (!result) result = co_await read_source(file, transfer, sources[index].relays, scope);
+    const ReadRelayedData request{transfer.range, version, transfer.sequence};
+    if (!result) result = co_await read_source(client_, request, sources[index].relays, scope);
     co_await finish_transfer(file, transfer, std::move(result), reply.plan.is_relay);
     co_return {};
   };
@@ -154,47 +191,19 @@ void RelayReads::remove_transfer(Transfer& transfer) {
 /// Without an answer from the primary, the plan is to read the shard's copies.
 Task<ReadHotData::Reply> RelayReads::request_plan(ShardId shard, FileRange range, uint64_t version,
                                                   RequestScope scope) {
-  const NodeId primary = client_.node.get_view().get_assignment(shard).primary.node;
-  if (!has_local_copy(client_, shard) && is_responsive(primary)) {
-    const TimePoint start_time = client_.node.executor.get_time();
-    if (scope.deadline.get_earliest_time() > start_time + get_call_timeout())
-      scope.deadline = client_.shards.make_deadline(get_call_timeout());
-    const ReadHotData request{range, version, choose_child_count()};
+  if (!has_local_copy(client_, shard)) {
+    if (!scope.deadline.is_finite() || scope.deadline.get_remaining_time() > kPlanTimeout)
+      scope.deadline = client_.shards.make_deadline(kPlanTimeout);
+    const NodeId primary = client_.node.get_view().get_assignment(shard).primary.node;
+    const bool accepts_data = range.end - range.begin < kMinBulkBytes &&
+                              client_.transfers->get_peer_state(primary) == PeerState::kNormal;
+    const ReadHotData request{range, version, choose_child_count(), accepts_data};
     Result<ReadHotData::Reply> reply = co_await client_.shards.call(shard, request, scope);
-    record_call(primary, start_time, reply.get_code() != ETIMEDOUT);
     if (reply) co_return *std::move(reply);
   }
   ReadHotData::Reply reply;
   reply.plan.sources.push_back({{range.begin, range.end}});
   co_return reply;
-}
-
-Task<Result<BlockList>> RelayReads::read_source(const FileState& file, const Transfer& transfer,
-                                                std::span<const NodeId> relays,
-                                                RequestScope scope) {
-  const ReadRelayedData request{transfer.range, transfer.version, transfer.sequence};
-  for (const NodeId relay : relays) {
-    Result<BlockList> reply = co_await read_relay(relay, request, scope);
-    if (reply && co_await are_blocks_intact(*reply, transfer.range)) co_return reply;
-  }
-  co_return co_await read_chunks(client_, file, transfer.range, file.backup_reads, scope);
-}
-
-Task<Result<BlockList>> RelayReads::read_relay(NodeId relay, ReadRelayedData request,
-                                               RequestScope scope) {
-  Executor& executor = client_.node.executor;
-  const uint32_t flow = request.range.end - request.range.begin >= kMinBulkBytes ? kBulkFlow : 0;
-  // The relay may be unable to reach a holder that this node can reach.
-  const TimePoint end_time = executor.get_time() + kMaxCallTimeout;
-  while (is_responsive(relay) && !scope.deadline.has_passed() && executor.get_time() < end_time) {
-    const TimePoint start_time = executor.get_time();
-    const CallOptions options{
-        std::min(scope.deadline.get_earliest_time(), start_time + get_call_timeout()), flow};
-    Result<BlockList> reply = co_await client_.node.endpoint.call(relay, request, options);
-    record_call(relay, start_time, reply.get_code() != kOutcomeUnknown);
-    if (reply.get_code() != EAGAIN) co_return reply;
-  }
-  co_return Error{ETIMEDOUT};
 }
 
 Task<Result<BlockList>> RelayReads::serve_read(CallContext& call, ReadRelayedData request) {
@@ -261,25 +270,8 @@ uint8_t RelayReads::choose_child_count() {
                  -kMaxSendDeficitBytes, kMaxSendAllowanceBytes);
   const TimePoint now = client_.node.executor.get_time();
   if (std::exchange(allowance_time_, now) < now - kAllowanceLifetime) send_allowance_bytes_ = 0;
+  if (client_.transfers->get_peer_state(client_.node.get_self()) == PeerState::kSlow) return 0;
   return send_allowance_bytes_ >= 0 ? 2 : 1;
-}
-
-Duration RelayReads::get_call_timeout() const {
-  return std::clamp<Duration>(kCallTimeoutFactor * peak_latency_, kMinCallTimeout, kMaxCallTimeout);
-}
-
-bool RelayReads::is_responsive(NodeId node) const {
-  const auto found = unresponsive_until_.find(node);
-  return client_.node.get_view().is_member(node) &&
-         (found == unresponsive_until_.end() || found->second <= client_.node.executor.get_time());
-}
-
-/// A call without an answer counts as a latency too, so that the timeout adapts to slow links.
-void RelayReads::record_call(NodeId node, TimePoint start_time, bool is_answered) {
-  const TimePoint now = client_.node.executor.get_time();
-  peak_latency_ = std::max(is_answered ? now - start_time : (now - start_time) / 2,
-                           peak_latency_ - peak_latency_ / kLatencyDecayDivisor);
-  if (!is_answered) unresponsive_until_[node] = now + kUnresponsiveTime;
 }
 
 }  // namespace mayfly

@@ -54,9 +54,6 @@ class RelayReads {
   /// Stores the result of `transfer` and removes it. With `is_relay` the table gets the blocks.
   Task<> finish_transfer(const FileState& file, Transfer& transfer, Result<BlockList> blocks,
                          bool is_relay);
-  Task<Result<BlockList>> read_source(const FileState& file, const Transfer& transfer,
-                                      std::span<const NodeId> relays, RequestScope scope);
-  Task<Result<BlockList>> read_relay(NodeId relay, ReadRelayedData request, RequestScope scope);
 
   Task<Result<BlockList>> serve_read(CallContext& call, ReadRelayedData request);
   Task<Status> wait_for_blocks(const ReadRelayedData& request);
@@ -65,9 +62,6 @@ class RelayReads {
   std::shared_ptr<Transfer> find_transfer(const ReadRelayedData& request, uint64_t offset) const;
 
   uint8_t choose_child_count();
-  Duration get_call_timeout() const;
-  bool is_responsive(NodeId node) const;
-  void record_call(NodeId node, TimePoint start_time, bool is_answered);
 
   Client& client_;
   const AcquireReplyMemory acquire_reply_memory_;
@@ -76,8 +70,6 @@ class RelayReads {
   int64_t send_allowance_bytes_ = 0;
   int64_t last_balance_bytes_ = 0;  ///< The unbounded allowance at the last update.
   TimePoint allowance_time_ = TimePoint::min();
-  Duration peak_latency_{};  ///< A decaying maximum over the recent calls.
-  absl::btree_map<NodeId, TimePoint> unresponsive_until_;
 };
 
 }  // namespace mayfly

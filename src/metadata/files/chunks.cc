@@ -207,7 +207,7 @@ Task<std::vector<std::optional<BlockList>>> read_settled_ranges(MetadataOperatio
                                                                 std::span<const ByteRange> ranges) {
   MetadataShard& shard = operation.shard;
   const InodeState& inode = grant.state;
-  const bool is_hot = grant.backup_reads && grant.backup_reads->is_hot;
+  const bool is_hot = needs_relays(shard.get_context().get_view(), grant.backup_reads);
   const Attributes& file = inode.attributes;
   std::vector<std::optional<BlockList>> contents;
   if (!has_settled_data(file) || operation.attempt.is_read_only()) co_return contents;

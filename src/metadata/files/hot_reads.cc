@@ -11,7 +11,7 @@ Task<Result<ReadHotData::Reply>> serve_request(MetadataOperation operation,
   ReadHotData::Reply reply;
   reply.plan = shard.get_relays().assign_relays(shard.get_context().get_view(),
                                                 operation.get_sender().node, request);
-  if (request.count_data_bytes() == 0 || reply.plan.has_relays()) co_return reply;
+  if (!request.accepts_data || reply.plan.has_relays()) co_return reply;
   const ReadData read{request.range};
   // After an error the reader sends a `ReadData`, whose error it reports.
   if (Result<BlockList> blocks = co_await serve_request(operation, read))

@@ -34,7 +34,7 @@ void RelayTable::Region::add_relay(NodeId node, BlockMask blocks, uint32_t child
   relay->offered_block_count += std::popcount(blocks) * static_cast<int32_t>(child_count);
 }
 
-RelaySource RelayTable::Region::assign_source(NodeId reader, FileRange range) {
+RelaySource RelayTable::Region::assign_source(NodeId reader, FileRange range, bool is_relay) {
   const BlockMask blocks = make_block_mask(range);
   const int first_index = std::countr_zero(blocks);
   Relay* parent = nullptr;
@@ -56,7 +56,8 @@ RelaySource RelayTable::Region::assign_source(NodeId reader, FileRange range) {
       parent != nullptr ? best_score.second : std::countr_zero(relayed_blocks >> first_index);
   RelaySource source{{range.begin, std::min(range.end, range.begin + block_count * kBlockSize)}};
   if (parent == nullptr) return source;
-  parent->offered_block_count -= block_count;
+  // The tree would otherwise lose a branch.
+  if (is_relay) parent->offered_block_count -= block_count;
   source.relays.push_back(parent->node);
   // The latest reader is the least likely to have replaced the blocks or to have failed.
   if (latest != parent) source.relays.push_back(latest->node);
@@ -92,11 +93,12 @@ RelayPlan RelayTable::assign_relays(const View& view, NodeId reader, const ReadH
   }
   region.requested |= blocks;
 
+  plan.is_relay = request.max_child_count > 0;
   std::erase_if(region.relays, [&](const Relay& relay) { return !view.is_member(relay.node); });
   for (uint64_t offset = range.begin; offset < range.end; offset = plan.sources.back().range.end)
-    plan.sources.push_back(region.assign_source(reader, {range.file, offset, range.end}));
+    plan.sources.push_back(
+        region.assign_source(reader, {range.file, offset, range.end}, plan.is_relay));
 
-  plan.is_relay = request.max_child_count > 0;
   if (!plan.is_relay) return plan;
   const size_t leaf_count = std::ranges::count_if(region.relays, [&](const Relay& relay) {
     return relay.offered_block_count > 0 && (relay.blocks & blocks) != 0;

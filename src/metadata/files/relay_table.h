@@ -40,7 +40,7 @@ class RelayTable {
 
     bool admit_direct_read(BlockMask blocks);
     /// Assigns the longest prefix of `range` that has one source.
-    RelaySource assign_source(NodeId reader, FileRange range);
+    RelaySource assign_source(NodeId reader, FileRange range, bool is_relay);
     void add_relay(NodeId node, BlockMask blocks, uint32_t child_count);
   };
 

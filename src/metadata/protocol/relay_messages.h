@@ -2,12 +2,21 @@
 
 // The messages by which the readers of a hot file supply each other.
 
+#include "base/planted_bug.h"
 #include "metadata/protocol/messages.h"
 
 namespace mayfly {
 
 /// The aligned part of a file whose readers a primary records together.
 inline constexpr uint64_t kRelayRegionSize = 64 * kBlockSize;
+
+/// Returns whether the holder of `grant` asks for relays. In a smaller store each of the two copies
+/// has at most three remote readers, and the first ones would use no relay anyway.
+inline bool needs_relays(const View& view, const std::optional<BackupReadGrant>& grant) {
+  constexpr uint32_t kMinRelayMemberCount = 9;
+  return grant && grant->is_hot && view.get_member_count() >= kMinRelayMemberCount &&
+         !is_bug_planted("hot_files_not_relayed");
+}
 
 /// Returns whether `range` is not empty, begins at a block and lies within one region.
 inline bool is_relay_range(FileRange range) {
@@ -45,18 +54,16 @@ struct ReadHotData {
   MAYFLY_SHARD_REQUEST("metadata.read_hot_data", kData, kReadData);
   struct Reply {
     RelayPlan plan;
-    std::optional<BlockList> blocks;  ///< As of `ReadData`, if a small range has no relay.
+    std::optional<BlockList> blocks;  ///< As of `ReadData`, if no part of the range has a relay.
   };
 
   FileRange range;
   uint64_t version = 0;
   uint8_t max_child_count = 0;  ///< To how many later readers the sender offers each block.
+  bool accepts_data = false;    ///< Otherwise the sender chooses between the shard's copies.
 
   bool is_valid() const { return is_relay_range(range) && max_child_count <= 2; }
-  /// For a large range the sender chooses between the shard's copies.
-  uint64_t count_data_bytes() const {
-    return range.end - range.begin < kMinBulkBytes ? range.end - range.begin : 0;
-  }
+  uint64_t count_data_bytes() const { return accepts_data ? range.end - range.begin : 0; }
 };
 
 /// Asks an earlier reader for `range` of `version`. Fails with EAGAIN while that node is still
