@@ -75,7 +75,7 @@ void BlockCache::insert_first_blocks(const Attributes& file, uint64_t end,
     return;
   for (uint64_t offset = 0; offset < end; offset += kBlockSize) {
     ++inserted_block_count_;
-    table_.insert_block({file.id, file.version, offset / kBlockSize}, get_priority(true),
+    table_.insert_block({file.id, file.version, offset / kBlockSize}, make_use(true),
                         [&](std::span<std::byte> bytes) {
                           copy_blocks(slice_blocks(contents, offset, offset + kBlockSize), offset,
                                       bytes.first(std::min(kBlockSize, end - offset)));
@@ -114,7 +114,7 @@ bool BlockCache::prefetch_range(const Reader& reader, ByteRange range, bool is_s
   bool has_started = false;
   for (uint64_t offset = round_down(range.begin); offset < limit && can_prefetch();) {
     if (table_.contains(reader.get_key(offset))) {
-      table_.set_priority(reader.get_key(offset), get_priority(/*is_retained=*/true));
+      table_.record_use(reader.get_key(offset), make_use(/*is_retained=*/true));
       offset += kBlockSize;
       continue;
     }
@@ -160,7 +160,7 @@ bool BlockCache::record_block_reads(const Reader& reader, ByteRange range) {
   const bool is_repeated = history_.record_block_reads(
       reader.get_key(first), divide_rounding_up(range.end - first, kBlockSize));
   for (uint64_t offset = first; offset < range.end; offset += kBlockSize)
-    table_.set_priority(reader.get_key(offset), get_priority(is_repeated));
+    table_.record_use(reader.get_key(offset), make_use(is_repeated));
   return is_repeated;
 }
 
@@ -177,7 +177,7 @@ Task<> BlockCache::insert_ranges(const Attributes& file, std::span<const Fetched
   }
   if (byte_count == 0) co_return;
   inserted_block_count_ += divide_rounding_up(byte_count, kBlockSize);
-  const uint64_t priority = get_priority(is_retained);
+  const BlockUse use = make_use(is_retained);
   ++insertion_count_;
   co_await RunUnlocked(
       [&] {
@@ -187,7 +187,7 @@ Task<> BlockCache::insert_ranges(const Attributes& file, std::span<const Fetched
             const auto copy_block = [&](std::span<std::byte> bytes) {
               copy_blocks(slice_blocks(blocks, offset, end), offset, bytes.first(end - offset));
             };
-            table_.insert_block({file.id, file.version, offset / kBlockSize}, priority, copy_block);
+            table_.insert_block({file.id, file.version, offset / kBlockSize}, use, copy_block);
           }
         }
       },

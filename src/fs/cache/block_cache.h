@@ -117,10 +117,7 @@ class BlockCache {
   bool prefetch_regions(const Reader& reader, ByteRange range);
   bool read_ahead_into_table(const Reader& reader, ByteRange read, uint64_t readahead);
 
-  /// A block that is retained outlasts those that are not, for two turnovers of the table.
-  uint64_t get_priority(bool is_retained) const {
-    return inserted_block_count_ + (is_retained ? 2 * table_.get_capacity() : 0);
-  }
+  BlockUse make_use(bool is_retained) const { return {inserted_block_count_, is_retained}; }
 
   /// Returns whether all blocks of `range` have been read before, and retains them only then.
   bool record_block_reads(const Reader& reader, ByteRange range);

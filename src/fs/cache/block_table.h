@@ -30,6 +30,12 @@ struct BlockKey {
   }
 };
 
+/// When a block was last inserted or read, on a clock that counts insertions.
+struct BlockUse {
+  uint64_t time = 0;
+  bool is_retained = false;  ///< It outlasts other blocks for two turnovers of the table.
+};
+
 /// A set-associative table of blocks with a sequence lock for each. All methods are thread-safe and
 /// never wait. The region must be zeroed and page-aligned.
 class BlockTable {
@@ -74,17 +80,15 @@ class BlockTable {
     return count;
   }
 
-  /// Replaces the set's block of the lowest priority with the bytes that
+  /// Replaces the set's block from `select_victim` with the bytes that
   /// `fill(std::span<std::byte>)` writes. Does nothing if another thread is replacing that block.
   template <typename Fill>
-  void insert_block(const BlockKey& key, uint64_t priority, Fill fill) {
+  void insert_block(const BlockKey& key, BlockUse use, Fill fill) {
     if (set_count_ == 0 || contains(key)) return;
-    const std::span<Slot> set = get_set(key);
-    Slot& slot =
-        *std::ranges::min_element(set, {}, [](const Slot& way) { return way.priority.load(); });
+    Slot& slot = select_victim(get_set(key), use.time);
     uint64_t sequence = slot.sequence & ~uint64_t{1};
     if (!slot.sequence.compare_exchange_strong(sequence, sequence + 1)) return;
-    slot.priority.store(priority, std::memory_order_relaxed);
+    slot.use.store(encode_use(use), std::memory_order_relaxed);
     slot.file.store(key.file.value, std::memory_order_relaxed);
     slot.version.store(key.version, std::memory_order_relaxed);
     slot.index.store(key.index, std::memory_order_relaxed);
@@ -92,8 +96,8 @@ class BlockTable {
     slot.sequence.store(sequence + 2, std::memory_order_release);
   }
 
-  void set_priority(const BlockKey& key, uint64_t priority) {
-    if (Slot* slot = find_slot(key)) slot->priority.store(priority, std::memory_order_relaxed);
+  void record_use(const BlockKey& key, BlockUse use) {
+    if (Slot* slot = find_slot(key)) slot->use.store(encode_use(use), std::memory_order_relaxed);
   }
 
   /// Removes all blocks, and returns the memory that held their bytes. No insertion may be running.
@@ -101,7 +105,7 @@ class BlockTable {
     for (Slot& slot : std::span(slots_, get_capacity())) {
       ++slot.sequence;
       slot.file = 0;
-      slot.priority = 0;
+      slot.use = 0;
       ++slot.sequence;
     }
     return get_block_memory();
@@ -109,18 +113,41 @@ class BlockTable {
 
  private:
   static constexpr size_t kWayCount = 8;
+  /// A use is recent for this part of a turnover, as a divisor.
+  static constexpr uint64_t kRecentUseDivisor = 4;
+  static constexpr size_t kMinOldCount = 2;  ///< See `select_victim`.
 
   struct Slot {
     std::atomic<uint64_t> sequence;  ///< Odd while the block is being replaced.
     std::atomic<uint64_t> file;
     std::atomic<uint64_t> version;
     std::atomic<uint64_t> index;
-    std::atomic<uint64_t> priority;
+    std::atomic<uint64_t> use;  ///< See `encode_use`. It is 0 while the slot is empty.
 
     bool has_key(const BlockKey& key) const {
       return index == key.index && file == key.file.value && version == key.version;
     }
   };
+
+  static uint64_t encode_use(BlockUse use) {
+    return (use.time + 1) << 1 | (use.is_retained ? 1 : 0);
+  }
+
+  /// The readers of neighbouring ranges share a block. Beside older retained blocks, the first
+  /// of them would lose it to the very next insertion. So there, a recent use retains a block too.
+  Slot& select_victim(std::span<Slot> set, uint64_t now) const {
+    const auto is_retained = [](uint64_t use) { return (use & 1) != 0; };
+    const auto is_recent = [&](uint64_t use) {
+      return use != 0 && (use >> 1) + get_capacity() / kRecentUseDivisor > now;
+    };
+    const auto old_count = static_cast<size_t>(std::ranges::count_if(
+        set, [&](const Slot& way) { return is_retained(way.use) && !is_recent(way.use); }));
+    return *std::ranges::min_element(set, {}, [&](const Slot& way) {
+      const uint64_t use = way.use;
+      const bool has_bonus = is_retained(use) || (old_count >= kMinOldCount && is_recent(use));
+      return (use >> 1) + (has_bonus ? 2 * get_capacity() : 0);
+    });
+  }
 
   std::span<Slot> get_set(const BlockKey& key) const {
     if (set_count_ == 0) return {};

@@ -11,7 +11,7 @@ namespace {
 constexpr FileId kFile{7};
 
 void insert_filled_block(BlockTable& table, uint64_t version, uint64_t index) {
-  table.insert_block({kFile, version, index}, index, [&](std::span<std::byte> bytes) {
+  table.insert_block({kFile, version, index}, {index}, [&](std::span<std::byte> bytes) {
     std::ranges::fill(bytes, static_cast<std::byte>(index));
   });
 }
@@ -25,6 +25,23 @@ TEST(BlockTableTest, CopiesUpToTheFirstMissingBlockOfTheVersion) {
   EXPECT_EQ(output[0], std::byte{1});
   EXPECT_EQ(output[kBlockSize], std::byte{2});
   EXPECT_EQ(table.copy_bytes(kFile, 2, kBlockSize, output), 0);
+}
+
+TEST(BlockTableTest, BlockThatIsNotRetainedOutlastsOlderRetainedOnesForAWhile) {
+  std::vector<std::byte> region(4 * kMiB);
+  BlockTable table(region);
+  const uint64_t capacity = table.get_capacity();
+  uint64_t time = 0;
+  const auto insert_blocks = [&](uint64_t count, bool is_retained) {
+    for (; count > 0; --count, ++time)
+      table.insert_block({kFile, 1, time}, {time, is_retained}, [](std::span<std::byte>) {});
+  };
+  insert_blocks(capacity, /*is_retained=*/true);
+  insert_blocks(capacity / 4, /*is_retained=*/false);
+  EXPECT_TRUE(table.contains({kFile, 1, capacity}));
+  insert_blocks(capacity, /*is_retained=*/false);
+  EXPECT_FALSE(table.contains({kFile, 1, capacity}));
+  EXPECT_TRUE(table.contains({kFile, 1, capacity / 2}));
 }
 
 TEST(BlockTableTest, EmptyRegionCachesNothing) {

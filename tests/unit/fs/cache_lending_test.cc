@@ -16,7 +16,7 @@ TEST(CacheLendingTest, SuspendedTableLosesItsBlocksAndTheirMemory) {
   BlockCache cache(region, 0);
   BlockTable table(region);
   const BlockKey key{FileId{1}};
-  table.insert_block(key, 0,
+  table.insert_block(key, {},
                      [](std::span<std::byte> bytes) { std::ranges::fill(bytes, std::byte{1}); });
 
   Simulation simulation;
