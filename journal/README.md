@@ -1002,6 +1002,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [When a node's kernel is current](mount-catch-up.md)
 - [A leader without the archive's mount](mount-handover.md)
 - [The mount's wrong answers](mount-wrong-answers.md)
+- [Namespace calls on many nodes](namespace-round-trips.md)
 - [NFS client caches and leases](nfs-caches.md)
 - [An independent check of a night's results](night-check.md)
 - [The node's block cache and readahead](node-cache.md)
@@ -1033,6 +1034,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Capacity and rebalancing](rebalancing.md)
 - [Precopies that survive the job](recoverable-precopies.md)
 - [Assertions in release builds](release-assertions.md)
+- [Bytes that are fetched more than once](repeated-fetches.md)
 - [Replication](replication.md)
 - [A share of the disks and links for re-protection](reprotection-share.md)
 - [Work for each node, not for each process](request-coalescing.md)

@@ -34,7 +34,7 @@ daemon took for small reads.
 | **A small pool of shared pages, into which replies to large reads are received** | **Chosen** |
 
 The reply to a client then lists offsets in the pool. Local, fragmented and missing blocks are copied into free pages, so a piece has 512 KiB whatever the
-size of the client's buffer. If no page is free, the daemon uses that buffer, or the client repeats the read through the kernel.
+size of the client's buffer. If no page is free, the daemon uses that buffer, [if necessary in parts](repeated-fetches.md).
 
 A loan keeps the read's credit, which bounds the loans in progress. A stopped client loses the credit after 100 ms, and keeps the pages. The
 pool takes up to 1/128 of `--memory`, at most 256 MiB, and nothing on a node of up to 1 GiB. At first it began at 512 MiB. At 1 GiB, the pool and
