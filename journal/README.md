@@ -824,6 +824,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With a full `$TMPDIR`, a failed stage-out named no file](bugs/staging-full-tmpdir-hides-failures.md)
 - [A node on which only data writes or `fsync` hang stops a stage-out or a commit](bugs/staging-hung-fsync-is-awaited.md)
 - [The failures of an overlapped stage-in were appended to the report without `fsync`](bugs/staging-import-failures-are-not-synced.md)
+- [An overlapped stage-in failed if the daemon of `mayfly run` was cut off](bugs/staging-import-fails-with-isolated-daemon.md)
 - [Overlapped stage-in brought back data that `fallocate` had erased](bugs/staging-import-refills-punched-hole.md)
 - [A job that staged one directory in and out, with its report in there, never verified](bugs/staging-in-place-report-never-verifies.md)
 - [A result that is known to be possibly incomplete is `ok` and verifies](bugs/staging-incomplete-result-verifies.md)
@@ -884,6 +885,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [On NFS, a stage-in could read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
 - [A stage-in brought back files that the checkpoint had removed](bugs/staging-stage-in-restores-deleted-checkpoint-file.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
+- [A stage-in waited for a node whose archive calls hung](bugs/staging-stage-in-waits-for-hung-node.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
 - [A stage-out in place replaced the job's own log](bugs/staging-stage-out-replaces-job-log.md)
 - [A stage-out in place replaced a log that `tee` or the batch script wrote](bugs/staging-stage-out-replaces-piped-log.md)
@@ -1052,6 +1054,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Eight million small files](small-files.md)
 - [Staging sparse files](sparse-staging.md)
 - [Staging in `mayfly status`](staging-status.md)
+- [Idle nodes take over staging work](staging-takeover.md)
 - [Tests that failed if a process stalled](stalled-tests.md)
 - [Staging: a tree of calls with revocation](staging.md)
 - [Daemons without processor time](starved-daemons.md)
