@@ -7,6 +7,7 @@
 #include "base/planted_bug.h"
 #include "staging/archive/archive_directories.h"
 #include "staging/stage_in/symlink_targets.h"
+#include "staging/transfer/data_locations.h"
 
 namespace mayfly::staging {
 namespace {
@@ -170,7 +171,9 @@ Task<Result<VerifiedCopy>> ArchiveWriter::write_symlink(const Attributes& source
 
 Task<Result<VerifiedCopy>> ArchiveWriter::write_contents(const Attributes& source,
                                                          LazyArchiveFile& file) {
+  std::optional<LocalRange> local_range;
   if (source.size > context_.environment.layout.chunk_size) {
+    local_range = co_await find_local_range(attempt_, source.id);
     CO_RETURN_IF_ERROR(
         co_await file.run_function([&](ArchiveFile& file) { return file.set_size(source.size); }));
   }
@@ -178,9 +181,9 @@ Task<Result<VerifiedCopy>> ArchiveWriter::write_contents(const Attributes& sourc
   const auto find_data = [&](ByteRange range) {
     return call_store("search for data", file_system_.find_data(source.id, range));
   };
-  CO_ASSIGN_OR_RETURN(
-      FileChecksum checksum,
-      co_await context_.distribute_chunks(attempt_, work, find_data, abandon_temporary_file));
+  CO_ASSIGN_OR_RETURN(FileChecksum checksum,
+                      co_await context_.distribute_chunks(attempt_, work, find_data,
+                                                          abandon_temporary_file, local_range));
   // The first chunk comes last, so that one fsync covers it and the final attributes.
   work.chunks = {context_.get_first_chunk(source.size)};
   CO_ASSIGN_OR_RETURN(

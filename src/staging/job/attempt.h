@@ -23,7 +23,6 @@ bool is_participant(const StagingEnvironment& environment, NodeId node);
 /// What decides whether another node takes over an attempt. See staging/transfer/takeover.h.
 struct TakeoverState {
   uint32_t earlier_takeover_count = 0;  ///< Of the same work, after it had started.
-  std::optional<NodeId> first_node;     ///< The first that has handed the work over.
   uint64_t start_tick = 0;
   uint64_t progress_tick = 0;     ///< When `progress_count` was last found changed.
   uint64_t progress_count = 0;    ///< An earlier result of `Attempt::get_progress_count`.

@@ -1,12 +1,13 @@
 #include "staging/transfer/directory_walk.h"
 
 #include <climits>
-#include <list>
 
 #include "base/task_group.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/control_links.h"
 #include "staging/precopy/evicted_precopies.h"
+#include "staging/transfer/data_locations.h"
+#include "staging/transfer/pending_batches.h"
 #include "staging/transfer/record_buffer.h"
 
 namespace mayfly::staging {
@@ -15,13 +16,9 @@ namespace {
 /// A pass only looks at most of its files, so the cost of a call would dominate.
 constexpr size_t kMaxPassBatchSize = 8 * kMaxBatchSize;
 
-/// A directory may have this many unsent files, whatever the node's other directories have.
-constexpr size_t kMinPendingFileCount = 256;
-/// An unsent file takes less than a tenth of this, unless its name is long.
-constexpr uint64_t kBudgetBytesPerPendingFile = kKiB;
+/// The queries of one directory for the locations of its files.
+constexpr size_t kMaxQueryCount = 64;
 
-/// At most one for each node, oldest first. In the order of ranks, all walks would begin at rank 0.
-using PendingBatches = std::list<std::pair<NodeId, PrimaryGroup<ListedEntry>>>;
 using PathList = std::vector<std::string>;
 
 bool is_everything(const PathList& paths) { return paths.size() == 1 && paths.front().empty(); }
@@ -48,6 +45,10 @@ class DirectoryWalk {
         mode_(attempt.get_job().mode),
         directory_(copier.create_directory_copier(work)),
         destination_status_(work.destination_status),
+        listed_files_(context, attempt.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize),
+        routed_files_(context, kMaxBatchSize),
+        router_(attempt),
+        queries_(context.environment.executor),
         records_(context.publisher, attempt),
         batches_(context.environment.executor),
         subdirectories_(context.environment.executor) {}
@@ -131,7 +132,9 @@ class DirectoryWalk {
     }
     const Status status =
         co_await (is_everything(selected_paths_) ? list_source() : look_up_selected_entries());
-    while (!pending_batches_.empty()) co_await send_batch(pending_batches_.begin());
+    while (auto batch = listed_files_.take_oldest_batch()) co_await add_batch(*std::move(batch));
+    std::ignore = co_await queries_.join();
+    while (auto batch = routed_files_.take_oldest_batch()) co_await send_batch(*std::move(batch));
     co_return status;
   }
 
@@ -206,8 +209,6 @@ class DirectoryWalk {
     if (mode_ != JobMode::kMeasure) co_await add_file(std::move(entry));
   }
 
-  /// Sends full batches while the node has memory for the others, whose number grows with the
-  /// nodes.
   Task<> add_file(ListedEntry entry) {
     const StagingEnvironment& environment = context_.environment;
     // A renamed file's inode and first chunk stay in the shard of its first name.
@@ -215,32 +216,36 @@ class DirectoryWalk {
         attempt_.get_job().transfer.direction == Direction::kStageOut
             ? get_inode_shard({entry.inode})
             : environment.layout.get_entry_shard(directory_->get_store_directory(), entry.name);
-    const NodeId primary = environment.membership.get_view().get_assignment(shard).primary.node;
-    const auto [open_batch, is_new] = open_batches_.try_emplace(primary);
-    if (is_new)
-      open_batch->second = pending_batches_.insert(pending_batches_.end(), {primary, {shard}});
-    const auto batch = open_batch->second;
-    batch->second.items.push_back(std::move(entry));
-    ++pending_file_count_;
-    ++context_.pending_file_count;
-    if (batch->second.items.size() ==
-        (attempt_.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize))
-      co_return co_await send_batch(batch);
-    if (pending_file_count_ < kMinPendingFileCount ||
-        context_.pending_file_count < environment.memory_bytes / kBudgetBytesPerPendingFile)
-      co_return;
-    co_await send_batch(std::ranges::max_element(
-        pending_batches_, {}, [](const auto& item) { return item.second.items.size(); }));
+    if (auto batch = listed_files_.add_entry(shard, std::move(entry)))
+      co_await add_batch(*std::move(batch));
   }
 
-  Task<> send_batch(PendingBatches::iterator position) {
-    PrimaryGroup<ListedEntry> batch = std::move(position->second);
-    open_batches_.erase(position->first);
-    pending_batches_.erase(position);
+  /// A pass keeps its files on the primaries of their inodes, which remember their precopies.
+  Task<> add_batch(PendingBatches::Batch batch) {
+    context_.publisher.add_progress(attempt_, {.found_file_count = batch.items.size()});
+    if (attempt_.get_job().transfer.direction == Direction::kStageIn || mode_ != JobMode::kCopy ||
+        !destination_status_) {
+      co_return co_await send_batch(std::move(batch));
+    }
+    co_await queries_.wait_for_capacity(kMaxQueryCount);
+    queries_.spawn(route_batch(std::move(batch)));
+  }
+
+  Task<Status> route_batch(PendingBatches::Batch batch) {
+    const std::vector<ShardId> shards = co_await router_.choose_shards(batch);
+    if (std::ranges::count(shards, batch.shard) == std::ssize(shards)) {
+      co_await send_batch(std::move(batch));
+      co_return {};
+    }
+    for (size_t index = 0; index < shards.size(); ++index) {
+      if (auto routed = routed_files_.add_entry(shards[index], std::move(batch.items[index])))
+        co_await send_batch(*std::move(routed));
+    }
+    co_return {};
+  }
+
+  Task<> send_batch(PendingBatches::Batch batch) {
     const size_t file_count = batch.items.size();
-    pending_file_count_ -= file_count;
-    context_.pending_file_count -= file_count;
-    context_.publisher.add_progress(attempt_, {.found_file_count = file_count});
     Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(
         divide_rounding_up(file_count, 4 * kMaxBatchSize));
     batches_.spawn(copy_batch(std::move(batch), std::move(window_slot)));
@@ -341,9 +346,10 @@ class DirectoryWalk {
   Status destination_status_;
   bool has_destination_ = false;
   bool has_other_failure_ = false;  ///< One without `FileRecord::lacks_space`.
-  PendingBatches pending_batches_;
-  std::map<NodeId, PendingBatches::iterator> open_batches_;
-  size_t pending_file_count_ = 0;
+  PendingBatches listed_files_;     ///< By the primaries of their inodes.
+  PendingBatches routed_files_;     ///< By the choice of `router_`.
+  FileRouter router_;
+  TaskGroup queries_;
   RecordBuffer records_;
   TaskGroup batches_;
   TaskGroup subdirectories_;

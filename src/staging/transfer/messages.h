@@ -237,7 +237,6 @@ struct RunWork {
   LeaseId worker_lease;
   Work work;
   uint32_t earlier_takeover_count = 0;  ///< Those with `Handover::is_abandoned`.
-  std::optional<NodeId> first_node;     ///< The first that has answered with a `Handover`.
 
   bool is_valid() const { return !lineage.empty(); }
 };

@@ -1,6 +1,7 @@
 #include "staging/transfer/moved_copies.h"
 
 #include "base/planted_bug.h"
+#include "base/task_group.h"
 
 namespace mayfly::staging {
 namespace {
@@ -27,6 +28,12 @@ Task<Status> add_copies(PublishedCopies& copies, AddPublishedCopies request) {
   co_return {};
 }
 
+Task<Status> send_copies(const StagingEnvironment& environment, NodeId node,
+                         AddPublishedCopies request) {
+  const CallOptions options{.deadline = environment.executor.get_time() + kCallTimeout};
+  co_return co_await environment.endpoint.call(node, request, options);
+}
+
 }  // namespace
 
 MovedCopies::MovedCopies(const StagingEnvironment& environment, PublishedCopies& copies)
@@ -37,22 +44,27 @@ MovedCopies::MovedCopies(const StagingEnvironment& environment, PublishedCopies&
       });
 }
 
-Task<> MovedCopies::send_to_first_node(const Attempt& attempt, const BatchWork& batch) const {
-  const std::optional<NodeId> node = attempt.get_takeover_state().first_node;
-  if (!node || attempt.get_job().transfer.direction != Direction::kStageOut ||
-      !is_participant(environment_, *node) || is_bug_planted("first_node_misses_moved_copies")) {
+Task<> MovedCopies::send_to_primaries(const Attempt& attempt, const BatchWork& batch) const {
+  if (attempt.get_job().transfer.direction != Direction::kStageOut ||
+      attempt.get_job().mode != JobMode::kCopy || is_bug_planted("primary_misses_moved_copies")) {
     co_return;
   }
-  AddPublishedCopies request;
+  std::map<NodeId, AddPublishedCopies> requests;
+  const View& view = environment_.membership.get_view();
   const std::string directory = attempt.get_archive_path(batch.directory_path);
   for (const ListedEntry& entry : batch.entries) {
+    const FileId file{entry.inode};
+    const NodeId primary = view.get_assignment(get_inode_shard(file)).primary.node;
+    if (primary == environment_.endpoint.get_self() || !is_participant(environment_, primary))
+      continue;
     std::string path = join_path(directory, entry.name);
-    if (std::optional<VerifiedCopy> copy = copies_.get_copy({entry.inode}, path))
-      request.items.push_back({{entry.inode}, std::move(path), *std::move(copy)});
+    if (std::optional<VerifiedCopy> copy = copies_.take_copy(file, path))
+      requests[primary].items.push_back({file, std::move(path), *std::move(copy)});
   }
-  if (request.items.empty()) co_return;
-  const CallOptions options{.deadline = environment_.executor.get_time() + kCallTimeout};
-  std::ignore = co_await environment_.endpoint.call(*node, request, options);
+  TaskGroup calls(environment_.executor);
+  for (auto& [primary, request] : requests)
+    calls.spawn(send_copies(environment_, primary, std::move(request)));
+  std::ignore = co_await calls.join();
 }
 
 }  // namespace mayfly::staging

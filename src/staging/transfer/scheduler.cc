@@ -52,7 +52,7 @@ struct Scheduler::ServedWork {
     const auto* const chunks = std::get_if<ChunkWork>(&work);
     if ((snapshot != nullptr && snapshot->is_cloning()) || (chunks != nullptr && chunks->clone))
       attempt.mark_cloning();
-    attempt.get_takeover_state() = {request.earlier_takeover_count, request.first_node};
+    attempt.get_takeover_state() = {request.earlier_takeover_count};
   }
 
   bool is_directory() const { return std::holds_alternative<DirectoryWork>(work); }
@@ -111,7 +111,6 @@ Task<Result<WorkResult>> Scheduler::run_work(Attempt& parent, WorkTarget target,
     const bool was_claimed = unclaimed_attempts_.erase(attempt) == 0;
     parent.count_progress();
     handover = result ? result->handover : std::nullopt;
-    if (handover && !request.first_node) request.first_node = node;
     if (result ? !handover : !was_claimed && result.get_code() == EBUSY) co_return result;
     if (handover && !handover->is_abandoned) continue;
     if (handover && was_claimed) ++request.earlier_takeover_count;

@@ -56,9 +56,9 @@ bool PublishedCopies::has_file(FileId file) const {
   return found != copies_.end() && found->first.first == scramble_id(file);
 }
 
-std::optional<VerifiedCopy> PublishedCopies::get_copy(FileId file, std::string_view path) const {
-  const auto found = copies_.find({scramble_id(file), hash_name(path)});
-  return found == copies_.end() ? std::nullopt : std::optional(found->second);
+std::optional<VerifiedCopy> PublishedCopies::take_copy(FileId file, std::string_view path) {
+  auto element = copies_.extract({scramble_id(file), hash_name(path)});
+  return element ? std::optional(std::move(element.mapped())) : std::nullopt;
 }
 
 void PublishedCopies::add_copy(FileId file, std::string_view path, VerifiedCopy copy) {

@@ -52,8 +52,8 @@ class PublishedCopies {
   /// Returns whether any version of `file` has been published as `path`.
   bool has_copy(FileId file, std::string_view path) const;
   bool has_file(FileId file) const;
-  /// Returns the copy at `path`, whichever version of `file` it has.
-  std::optional<VerifiedCopy> get_copy(FileId file, std::string_view path) const;
+  /// Removes and returns the copy at `path`, whichever version of `file` it has.
+  std::optional<VerifiedCopy> take_copy(FileId file, std::string_view path);
   void add_copy(FileId file, std::string_view path, VerifiedCopy copy);
 
  private:

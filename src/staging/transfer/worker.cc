@@ -6,6 +6,7 @@
 #include "staging/precopy/precopy.h"
 #include "staging/stage_in/stage_in.h"
 #include "staging/stage_out/stage_out.h"
+#include "staging/transfer/data_locations.h"
 #include "staging/transfer/directory_walk.h"
 
 namespace mayfly::staging {
@@ -52,7 +53,9 @@ Worker::Worker(const StagingEnvironment& environment)
     : context_(
           environment,
           [this](Attempt& attempt, const Work& work) { return run_work(attempt, work); },
-          std::bind_front(&Worker::is_movable, this)) {}
+          std::bind_front(&Worker::is_movable, this)) {
+  handle_location_queries(context_);
+}
 
 Task<Result<Totals>> Worker::walk_root_directory(Attempt& attempt,
                                                  std::vector<std::string> selected_paths) {
@@ -89,10 +92,7 @@ bool Worker::is_movable(const Job& job, const Work& work) {
     return chunks != nullptr && !chunks->clone;
   }
   return std::ranges::none_of(batch->entries, [&](const ListedEntry& entry) {
-    const FileId file{entry.inode};
-    return context_.published_copies.has_file(file) ||
-           (!job.transfer.precopy_directory.empty() &&
-            context_.precopies.get_table(job).has_file(file));
+    return context_.has_known_copy(job, {entry.inode});
   });
 }
 
@@ -133,7 +133,7 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
       result.totals = co_await precopy_batch(attempt, *file_system, *copier, *batch);
     } else {
       result.records = co_await copy_batch(attempt, *copier, *batch, std::move(turn));
-      co_await moved_copies_.send_to_first_node(attempt, *batch);
+      co_await moved_copies_.send_to_primaries(attempt, *batch);
     }
   } else if (const auto* snapshot = std::get_if<SnapshotWork>(&work)) {
     result.copies = co_await copy_snapshot_files(context_, attempt, *file_system, *snapshot);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/task_group.h"
+#include "staging/transfer/data_locations.h"
 
 namespace mayfly::staging {
 namespace {
@@ -114,10 +115,12 @@ Task<Status> WorkerContext::run_archive_step(const Attempt& attempt, ArchiveStep
 
 Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, ChunkWork work,
                                                             DataFinder find_data,
-                                                            Scheduler::LossHandler on_loss) {
+                                                            Scheduler::LossHandler on_loss,
+                                                            std::optional<LocalRange> local_range) {
   const Layout& layout = environment.layout;
+  const ChunkMap map{layout, work.store_file, local_range};
   const auto get_shard = [&](ByteRange chunk) {
-    return layout.get_chunk_shard(work.store_file, chunk.begin / layout.chunk_size);
+    return choose_chunk_shard(environment, map, chunk.begin / layout.chunk_size);
   };
   FileChecksum checksum{work.file_size};
   TaskGroup calls(environment.executor);

@@ -48,6 +48,12 @@ struct WorkerContext {
   Task<BudgetedBuffer> acquire_buffer(const Attempt& attempt, uint64_t length,
                                       uint64_t min_piece_size = 512 * kKiB);
 
+  /// Returns whether this node knows a published copy of `file`, or a precopy for `job`.
+  bool has_known_copy(const Job& job, FileId file) {
+    return published_copies.has_file(file) ||
+           (!job.transfer.precopy_directory.empty() && precopies.get_table(job).has_file(file));
+  }
+
   /// Returns the first chunk of a file, which is empty if the file is.
   ByteRange get_first_chunk(uint64_t file_size) const {
     return {0, std::min(file_size, environment.layout.chunk_size)};
@@ -57,10 +63,10 @@ struct WorkerContext {
   using DataFinder = std::function<Task<Result<DataMap>>(ByteRange)>;
 
   /// Runs `work` for every chunk of its file but the first in which `find_data` finds data, each on
-  /// its primary. Returns their checksum, or the first error once no attempt is running.
+  /// a node that holds it. Returns their checksum, or the first error once no attempt is running.
   Task<Result<FileChecksum>> distribute_chunks(Attempt& attempt, ChunkWork work,
-                                               DataFinder find_data,
-                                               Scheduler::LossHandler on_loss);
+                                               DataFinder find_data, Scheduler::LossHandler on_loss,
+                                               std::optional<LocalRange> local_range = {});
 
   /// Starts no further operation of `step` after an error, or once the lease may have ended.
   Task<Status> run_archive_step(const Attempt& attempt, ArchiveStep step);

@@ -270,7 +270,7 @@ TEST(TakeoverTest, IdleNodesStageOutTheQueuedFilesOfASlowNode) {
 }
 
 TEST(TakeoverTest, RepeatedStageOutSkipsTheFilesThatHadMoved) {
-  expect_rule_is_needed("first_node_misses_moved_copies", [] {
+  expect_rule_is_needed("primary_misses_moved_copies", [] {
     SlowNodeCluster cluster;
     EXPECT_TRUE(check_success(cluster.stage_files_in()));
     cluster.slow_node_down("rename");
