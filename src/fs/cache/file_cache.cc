@@ -10,6 +10,7 @@ namespace {
 /// A `FileState`, its name and its two hash table slots.
 constexpr uint64_t kBytesPerFile = sizeof(FileState) + 160;
 constexpr size_t kMaxNotedRecalls = 1024;
+constexpr uint32_t kMaxUseListCount = 4096;
 
 uint64_t count_text_bytes(const FileState& file) {
   return file.inode.symlink_target.size() + file.inode.annotation.size();
@@ -56,6 +57,7 @@ FileCache::FileCache(const NodeContext& context)
     : context_(context),
       capacity_(context.budget.metadata_cache_bytes * 5 / 8 / kBytesPerFile),
       lease_(context.membership.get_lease_id()),
+      files_in_use_(std::min(context.layout.shard_count, kMaxUseListCount)),
       groups_(context.get_view().get_node_count() + 1) {
   context.membership.add_observer(
       [this](const ViewChange&, std::span<const ShardId> changed) { apply_view_change(changed); });
@@ -140,7 +142,9 @@ FileId FileCache::release_file(FileState* file, ShardId shard) {
 
 std::vector<FileRef> FileCache::get_files_in_use() {
   std::vector<FileRef> files;
-  for (FileState& file : files_in_use_) files.push_back(add_reference(file));
+  for (IntrusiveList<FileState>& list : files_in_use_) {
+    for (FileState& file : list) files.push_back(add_reference(file));
+  }
   return files;
 }
 
@@ -197,7 +201,7 @@ FileRef FileCache::add_reference(FileState& file) {
     MAYFLY_CHECK(unused_text_bytes_ >= count_text_bytes(file));
     unused_text_bytes_ -= count_text_bytes(file);
     file.unlink();
-    files_in_use_.push_back(file);
+    files_in_use_[get_use_index(file.get_shard())].push_back(file);
     ++used_file_count_;
   }
   return {&file, FileReleaser{this}};
@@ -351,7 +355,7 @@ Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportH
   CO_RETURN_IF_ERROR(check_membership());
   co_await entry_leases_.wait_for_leases(request.shard, std::nullopt);
   ReportHolds::Reply reply;
-  for (const FileState& file : files_in_use_) {
+  for (const FileState& file : files_in_use_[get_use_index(request.shard)]) {
     if (file.get_shard() != request.shard) continue;
     reply.files.push_back(file.get_id());
     if (file.read_only_handle_count > 0 && file.reader_grant != ReaderGrantState::kNone)

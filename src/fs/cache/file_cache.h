@@ -130,6 +130,7 @@ class FileCache {
 
   static size_t get_grant_index(ShardId shard) { return shard.value % kGrantListCount; }
   size_t get_group_index(ShardId shard) const { return shard.value % (groups_.size() - 1); }
+  size_t get_use_index(ShardId shard) const { return shard.value % files_in_use_.size(); }
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
   bool export_attributes(FileState& file);
@@ -147,7 +148,8 @@ class FileCache {
   LeaseId lease_;
   absl::flat_hash_map<FileId, std::unique_ptr<FileState>> files_;
   absl::flat_hash_map<std::pair<FileId, std::string_view>, FileState*> names_;
-  IntrusiveList<FileState> files_in_use_;
+  /// By `get_use_index`. After a failover, the new primary of each shard asks for those of its own.
+  std::vector<IntrusiveList<FileState>> files_in_use_;
   size_t used_file_count_ = 0;
   IntrusiveList<FileState> unused_files_;
   uint64_t unused_text_bytes_ = 0;  ///< The symlink targets and annotations of `unused_files_`.
