@@ -47,7 +47,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Core
 
 - [A chassis that spans two default failure domains can get both copies of a shard](bugs/core-chassis-straddles-default-blocks.md)
-- [The loss of a failure domain gets a node with many open files evicted repeatedly](bugs/core-domain-loss-evicts-readers.md)
 - [A store that is over 7/8 full keeps one copy of some shards after the loss of a default failure domain](bugs/core-domain-loss-exceeds-capacity.md)
 - [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
 - [A node with an MTU mismatch is evicted after about 21 s instead of 10 if it is sending a backlog](bugs/core-faulty-node-with-backlog-is-evicted-late.md)
@@ -438,6 +437,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Core
 
 - [`fallocate` could succeed without extending the file after a read-only period](bugs/core-allocation-trusts-survivor-size.md)
+- [A peer on a saturated link was declared unreachable while its replies arrived](bugs/core-saturated-peer-is-unreachable.md)
+- [A reader that got its replies slowly lost its connection](bugs/core-slow-reader-loses-connection.md)
+- [The loss of a failure domain got a node with many open files evicted repeatedly](bugs/core-domain-loss-evicts-readers.md)
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
 - [The simulator's lock check can reject a shared lock whose conflicting holder has crashed](bugs/core-checker-misses-exit-of-lock-holder.md)
 - [Open files and listings took a daemon beyond `--memory`](bugs/core-clients-exceed-memory.md)
@@ -974,6 +976,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Failure domains](failure-domains.md)
 - [Pruning the fallback copy of a full node](fallback-pruning.md)
 - [Flow control](flow-control.md)
+- [One TCP receive window for a node](receive-window.md)
 - [FUSE: kernel caches, mapped pages and the mount's lifetime](fuse-caching.md)
 - [Following a growing file, `fallocate`, and damaged files](growing-files.md)
 - [Hard links, FIFOs and sockets](hard-links.md)

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 namespace {
 
@@ -16,6 +18,13 @@ constexpr uint32_t kMaxObserverIntervalTicks = 16;
 
 /// The step between the call ids of one partition.
 constexpr uint64_t kMaxPartitionCount = 4;
+
+struct Probe {
+  uint32_t message_type = 0;  ///< Of the call.
+  /// It is answered although the call is being served. A ping on the control channel may need a new
+  /// connection, which a saturated link delays by seconds.
+  bool is_ping = false;
+};
 
 /// A random start keeps a restarted node from matching replies to its predecessor's calls.
 uint64_t draw_first_call_id(Executor& executor, size_t partition_index) {
@@ -59,8 +68,8 @@ enum class Endpoint::FrameKind : uint8_t {
   kRequest,
   kReply,
   kErrorReply,
-  /// Asks whether `call_id` is being served. The body is the call's message type. With call id 0 it
-  /// is a ping.
+  /// Asks whether `call_id` is being served. The body is a `Probe`. With call id 0 it is only a
+  /// ping.
   kProbe,
   kUnknownCall,  ///< Answers a probe for a call that is not being served.
 };
@@ -102,7 +111,7 @@ Endpoint& Endpoint::route_frame(const Frame& frame) const {
     return *partitions[std::min(frame.header.call_id % kMaxPartitionCount, partitions.size() - 1)];
   }
   const uint32_t message_type = kind == FrameKind::kProbe
-                                    ? Decoder(frame.body.bytes).read_value<uint32_t>()
+                                    ? Decoder(frame.body.bytes).read_value<Probe>().message_type
                                     : frame.header.message_type;
   return **std::find_if(partitions.begin(), partitions.end() - 1, [&](const Endpoint* partition) {
     return partition->handlers_.contains(message_type);
@@ -224,8 +233,12 @@ void Endpoint::receive_frame(Origin origin, Frame frame) {
     case FrameKind::kErrorReply:
       return receive_answer(origin.node, call_id, decode_error(frame.body.bytes));
     case FrameKind::kProbe:
-      if (served_calls_.contains(std::pair(origin.node, call_id))) return;
-      return send_reply(origin, make_frame(FrameKind::kUnknownCall, call_id));
+      if (!served_calls_.contains(std::pair(origin.node, call_id))) {
+        return send_reply(origin, make_frame(FrameKind::kUnknownCall, call_id));
+      }
+      if (!Decoder(frame.body.bytes).read_value<Probe>().is_ping) return;
+      // This id names the caller's partition and no call.
+      return send_reply(origin, make_frame(FrameKind::kUnknownCall, call_id % kMaxPartitionCount));
     case FrameKind::kUnknownCall:
       return receive_answer(origin.node, call_id, Error{kOutcomeUnknown});
   }
@@ -279,9 +292,13 @@ Task<> Endpoint::monitor_peers() {
 void Endpoint::probe_slow_calls() {
   for (PendingCall& call : calls_in_order_) {
     if (call.peer == self_ || ++call.age_ticks % kProbeIntervalTicks != 0) continue;
+    const bool is_membership_call =
+        call.channel == Channel::kControl || call.channel == Channel::kEcho;
+    const Probe probe{call.message_type,
+                      !is_membership_call && !is_bug_planted("served_call_is_silent")};
     send_frame(call.peer, call.channel, call.flow,
-               make_frame(FrameKind::kProbe, call.call_id, encode(call.message_type)));
-    if (call.channel == Channel::kControl || call.channel == Channel::kEcho) continue;
+               make_frame(FrameKind::kProbe, call.call_id, encode(probe)));
+    if (is_membership_call) continue;
     if (std::has_single_bit(call.age_ticks) || call.age_ticks % kMaxObserverIntervalTicks == 0) {
       const bool is_small = call.channel == Channel::kMetadata;
       control_.slow_call_observer_(call.peer, is_small ? call.age_ticks * tick_interval_ : 0s);
@@ -292,7 +309,10 @@ void Endpoint::probe_slow_calls() {
 void Endpoint::ping_silent_peers() {
   std::vector<NodeId> unreachable_peers;
   for (auto& [peer, tick_count] : silent_ticks_) {
-    if (++tick_count >= kUnreachableAfterTicks) {
+    if (transport_.take_reply_progress(peer)) {
+      tick_count = 0;
+      unreachable_until_.erase(peer);
+    } else if (++tick_count >= kUnreachableAfterTicks) {
       unreachable_peers.push_back(peer);
     } else if (tick_count >= kPingAfterTicks) {
       transport_.send_frame(peer, Channel::kControl, 0, make_frame(FrameKind::kProbe, 0));

@@ -61,9 +61,9 @@ struct EndpointTraffic {
 ///
 /// A call may wait in its handler for any length of time, so loss is not detected by a timeout.
 /// A slow call is probed instead: a small frame follows it on its connection, and the receiver
-/// reports a call that it is not serving. A silent peer is pinged on the control channel and
-/// disconnected if it stays silent. Requests are never resent here, but the transport may
-/// duplicate one, so handlers must tolerate running twice.
+/// reports whether it is serving the call. A peer that sends neither an answer nor a part of one is
+/// pinged on the control channel, and disconnected if it stays silent. Requests are never resent
+/// here, but the transport may duplicate one, so handlers must tolerate running twice.
 ///
 /// Each partition of a node has an endpoint, with its own calls and handlers. That of the control
 /// partition watches the peers for all.

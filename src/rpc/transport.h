@@ -110,6 +110,10 @@ class Transport {
   /// of a connection that has closed meanwhile may be missing. It has one caller in a node.
   virtual uint64_t take_acknowledged_bytes() = 0;
 
+  /// Returns whether more of a reply from `peer`, which is still incomplete, has arrived since the
+  /// last call. It has one caller in a node.
+  virtual bool take_reply_progress(NodeId /*peer*/) { return false; }
+
   /// Returns the totals of what this node has sent to `peer` on `Channel::kEcho`. They omit what a
   /// closed connection sent after the last call. It has one caller in a node.
   virtual RetransmissionCounts count_echo_retransmissions(NodeId peer) = 0;

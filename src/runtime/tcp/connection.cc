@@ -246,7 +246,26 @@ Result<bool> Connection::read_socket() {
   const size_t committed_bytes = std::min(byte_count, direct_bytes);
   parser_.commit(committed_bytes);
   RETURN_IF_ERROR(parse_input(std::span(read_ahead).first(byte_count - committed_bytes)));
+  has_payload_progress_.store(parser_.is_receiving_payload(), std::memory_order_relaxed);
+  unsampled_bytes_ += byte_count;
+  if (parser_.is_receiving_payload()) update_receive_window();
   return byte_count == direct_bytes + read_ahead_bytes;
+}
+
+void Connection::update_receive_window() {
+  const TimePoint now = owner_.get_executor().get_time();
+  if (now < next_sample_time_) return;
+  constexpr Duration kInterval = ReceiveWindow::kSampleInterval;
+  next_sample_time_ = now + kInterval - now.time_since_epoch() % kInterval;
+  const ReceiveState state = get_receive_state(socket_->get());
+  const bool has_loss =
+      std::exchange(out_of_order_count_, state.out_of_order_count) != state.out_of_order_count;
+  const std::optional<uint64_t> limit_bytes = owner_.get_receive_window().add_sample(
+      now,
+      {std::exchange(unsampled_bytes_, 0), has_loss, state.min_round_trip, state.segment_bytes});
+  if (std::exchange(is_window_limited_, limit_bytes.has_value()) || limit_bytes) {
+    limit_receive_window(socket_->get(), limit_bytes);
+  }
 }
 
 Status Connection::parse_input(std::span<const std::byte> input) {
@@ -344,6 +363,13 @@ void Connection::schedule_stall_check() {
 
 Status Connection::check_progress() {
   is_stall_check_scheduled_ = false;
+  if (is_waiting_writable_) {
+    // A socket becomes writable only when a third of its buffer is free, which takes seconds for
+    // one of many connections on a saturated link.
+    const uint64_t delivered_bytes = sent_bytes_ - count_unacknowledged_bytes(socket_->get());
+    if (std::exchange(delivered_bytes_, delivered_bytes) != delivered_bytes)
+      stalled_tick_count_ = 0;
+  }
   if (is_blocked_by_peer() && ++stalled_tick_count_ >= kStallTickCount) {
     return make_error(ETIMEDOUT, "rank {} stalled in the middle of a frame", key_.peer);
   }

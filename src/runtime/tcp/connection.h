@@ -8,6 +8,7 @@
 #include "runtime/tcp/frame_parser.h"
 #include "runtime/tcp/frame_writer.h"
 #include "runtime/tcp/handshake.h"
+#include "runtime/tcp/receive_window.h"
 #include "runtime/tcp/tcp_transport.h"
 
 namespace mayfly {
@@ -38,6 +39,7 @@ class ConnectionOwner {
 
   /// Returns the pool for the payload of requests on `channel`, or null if they may have none.
   virtual CreditPool* find_credit_pool(Channel channel) = 0;
+  virtual ReceiveWindow& get_receive_window() = 0;
 
   virtual void handle_authenticated(const std::shared_ptr<Connection>& connection) = 0;
   virtual void handle_frame(const Connection& connection, Frame frame) = 0;
@@ -78,6 +80,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// See `Transport::take_acknowledged_bytes`. Call it only if `has_uncounted_bytes`.
   uint64_t take_acknowledged_bytes();
 
+  /// Returns whether more of an incomplete frame with payload has arrived since the last call.
+  bool take_payload_progress() { return has_payload_progress_.exchange(false); }
+
   /// Returns the counts since the last call. Calls must not overlap.
   RetransmissionCounts take_retransmission_counts();
 
@@ -104,6 +109,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status receive_frames();
   /// Reads once and delivers the complete frames. Returns whether the socket may hold more.
   Result<bool> read_socket();
+  void update_receive_window();
   Status parse_input(std::span<const std::byte> input);
   void deliver_frames(FrameList frames);
   Status request_admission();
@@ -138,12 +144,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RetransmissionCounts taken_counts_;  ///< Belongs to the caller of `take_retransmission_counts`.
 
   std::atomic<bool> is_delivery_check_scheduled_ = false;
+  std::atomic<bool> has_payload_progress_ = false;
 
   // These belong to the I/O thread.
   std::unique_ptr<Handshake> handshake_;
   CreditPool* credit_pool_ = nullptr;
   FrameParser parser_;
   std::vector<std::byte> unparsed_input_;  ///< Read ahead of a frame that waits for credit.
+  TimePoint next_sample_time_;             ///< See `ReceiveWindow`.
+  uint64_t unsampled_bytes_ = 0;
+  uint32_t out_of_order_count_ = 0;
+  bool is_window_limited_ = false;
+  uint64_t delivered_bytes_ = 0;  ///< What the peer had acknowledged at the last stall check.
   bool is_waiting_writable_ = false;
   bool is_stall_check_scheduled_ = false;
   uint32_t stalled_tick_count_ = 0;

@@ -7,6 +7,8 @@
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <array>
 #include <limits>
 #include <optional>
 
@@ -20,6 +22,8 @@ constexpr int kBacklog = std::numeric_limits<int>::max();  // Reduced to net.cor
 /// That of an MTU of 9,000. TCP keeps several segments in flight on each connection, so larger ones
 /// overflow a bottleneck's queue, and lease renewals are lost in it (journal/failover-stall.md).
 constexpr int kMaxSegmentBytes = 8960;
+
+constexpr uint64_t kMaxTcpWindow = uint64_t{65535} << 14;
 
 bool set_option(int socket, int level, int option, int value) {
   return ::setsockopt(socket, level, option, &value, sizeof(value)) == 0;
@@ -139,6 +143,23 @@ uint64_t count_unacknowledged_bytes(int socket) {
 uint64_t count_retransmitted_bytes(int socket) {
   const tcp_info info = read_tcp_info(socket).value_or(tcp_info{});
   return uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss;
+}
+
+ReceiveState get_receive_state(int socket) {
+  // The indexes of 32-bit fields of the kernel's `tcp_info`, of which glibc declares only a prefix.
+  constexpr size_t kSndMssIndex = 4;
+  constexpr size_t kMinRttIndex = 37;
+  constexpr size_t kRcvOoopackIndex = 56;
+  std::array<uint32_t, kRcvOoopackIndex + 1> fields{};
+  socklen_t size = sizeof(fields);
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, fields.data(), &size) != 0) return {};
+  return {fields[kRcvOoopackIndex], fields[kMinRttIndex] * 1us, fields[kSndMssIndex]};
+}
+
+void limit_receive_window(int socket, std::optional<uint64_t> limit_bytes) {
+  // Unlike SO_RCVBUF, this option leaves the buffer's size to the kernel.
+  set_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP,
+             static_cast<int>(std::min(limit_bytes.value_or(kMaxTcpWindow), kMaxTcpWindow)));
 }
 
 DeliveryState get_delivery_state(int socket, Duration interval) {

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/file_descriptor.h"
@@ -39,6 +40,18 @@ uint64_t count_unacknowledged_bytes(int socket);
 
 /// Returns the number of retransmitted segments times the current segment size.
 uint64_t count_retransmitted_bytes(int socket);
+
+struct ReceiveState {
+  uint32_t out_of_order_count = 0;  ///< Of packets. Always 0 before Linux 5.4.
+  Duration min_round_trip{};
+  uint64_t segment_bytes = 0;
+};
+
+ReceiveState get_receive_state(int socket);
+
+/// Limits the window that `socket` advertises, or removes the limit. The kernel replaces the limit
+/// when it enlarges the receive buffer.
+void limit_receive_window(int socket, std::optional<uint64_t> limit_bytes);
 
 enum class DeliveryState : uint8_t {
   kComplete,  ///< The peer's kernel has acknowledged every byte.

@@ -96,6 +96,16 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     return byte_count;
   }
 
+  bool take_reply_progress(NodeId peer) override {
+    const std::lock_guard lock(mutex_);
+    bool has_progress = false;
+    for (auto entry = outgoing_.lower_bound({peer});
+         entry != outgoing_.end() && entry->first.peer == peer; ++entry) {
+      has_progress |= entry->second->take_payload_progress();
+    }
+    return has_progress;
+  }
+
   RetransmissionCounts count_echo_retransmissions(NodeId peer) override {
     std::vector<ConnectionPointer> connections;
     {
@@ -138,6 +148,8 @@ class TcpTransport final : public Transport, private ConnectionOwner {
     }
     return channel == Channel::kReplication ? &replication_pool_ : nullptr;
   }
+
+  ReceiveWindow& get_receive_window() override { return receive_window_; }
 
   uint32_t count_connections(Channel channel) const {
     if (channel == Channel::kControl) return kControlConnectionCount;
@@ -249,6 +261,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   CreditPool request_pool_;
   CreditPool replication_pool_;
   CreditPool backfill_pool_;
+  ReceiveWindow receive_window_;
   Acceptor acceptor_;
 
   Receiver receiver_;

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/planted_bug.h"
 #include "support/simulated_network.h"
 
 namespace mayfly {
@@ -185,6 +186,50 @@ TEST_F(EndpointTest, SilentPeerIsUnreachableUntilItAnswers) {
   server->executor.set_paused(false);
   EXPECT_EQ(*run_call(Echo{"resumed"}), "resumed");
   EXPECT_THAT(client.endpoint.get_unreachable_peers(), IsEmpty());
+}
+
+TEST_F(EndpointTest, PeerThatServesACallIsReachableAlthoughPingsAreLost) {
+  network.set_frame_filter([](const FrameSummary& frame) {
+    const bool is_ping = !frame.is_reply && frame.channel == Channel::kControl;
+    return is_ping ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  EXPECT_EQ(run_call(Echo{"slow", 10'000}).get_code(), 0);
+  EXPECT_THAT(client.endpoint.get_unreachable_peers(), IsEmpty());
+  planted_bug = "served_call_is_silent";
+  EXPECT_EQ(run_call(Echo{"slow", 10'000}).get_code(), kOutcomeUnknown);
+  planted_bug = {};
+}
+
+/// Delivers no frame, as while a large reply crosses a saturated link.
+struct UnfinishedReplyTransport final : Transport {
+  void set_receiver(Receiver /*receiver*/) override {}
+  void set_router(Router /*router*/) override {}
+  void send_frame(NodeId /*peer*/, Channel channel, uint32_t /*flow*/, Frame /*frame*/) override {
+    if (channel == Channel::kControl) ++ping_count;
+  }
+  void send_reply(Origin /*origin*/, Frame /*frame*/) override {}
+  void disconnect_peer(NodeId /*peer*/) override {}
+  void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
+  uint64_t take_acknowledged_bytes() override { return 0; }
+  bool take_reply_progress(NodeId /*peer*/) override { return has_progress; }
+  RetransmissionCounts count_echo_retransmissions(NodeId /*peer*/) override { return {}; }
+
+  bool has_progress = true;
+  int ping_count = 0;
+};
+
+TEST_F(EndpointTest, PeerIsReachableWhileItsReplyArrives) {
+  SimulatedExecutor executor(simulation);
+  UnfinishedReplyTransport transport;
+  Endpoint endpoint(executor, transport, kClient);
+  const CallOptions options{.deadline = executor.get_time() + 20s};
+  EXPECT_FALSE(executor.run_task(endpoint.call(kServer, Echo{}, options)));
+  EXPECT_GE(executor.get_time(), options.deadline);
+  EXPECT_EQ(transport.ping_count, 0);
+  transport.has_progress = false;
+  simulation.run_for(3s);
+  EXPECT_THAT(endpoint.get_unreachable_peers(), ElementsAre(kServer));
+  executor.stop();
 }
 
 TEST_F(EndpointTest, PausedCallerDoesNotSuspectItsPeer) {

@@ -1,14 +1,28 @@
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
 #include <thread>
 
 #include <gtest/gtest.h>
 
 #include "runtime/loopback_cluster.h"
+#include "runtime/tcp/socket_address.h"
 #include "runtime/test_frames.h"
 
 namespace mayfly {
 namespace {
 
 constexpr size_t kBlocksPerMiB = kMiB / kBlockSize;
+
+FileDescriptor connect_with_receive_buffer(const Address& address, int buffer_bytes) {
+  FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  EXPECT_EQ(::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(int)), 0);
+  SocketAddress remote = *to_socket_address(address);
+  EXPECT_TRUE(::connect(socket.get(), remote.get(), remote.size) == 0 || errno == EINPROGRESS);
+  return socket;
+}
 
 class FlowControlTest : public testing::Test {
  protected:
@@ -133,6 +147,57 @@ TEST_F(FlowControlTest, PeerThatReadsNoRepliesLosesTheirCredit) {
   server->send_reply(origin, track_frame(make_test_frame(2)));
   EXPECT_TRUE(wait_until([&] { return !is_tracked_frame_queued(); }));
   EXPECT_TRUE(stalled.wait_until_closed());
+}
+
+TEST_F(FlowControlTest, PeerThatReadsRepliesSlowlyKeepsItsConnection) {
+  constexpr Duration kStallTimeout = 500ms;
+  constexpr size_t kReadsPerWindow = 8;
+  // The reads free less than a third of the server's send buffer, so it never becomes writable.
+  cluster.listeners[0].set_option(SOL_SOCKET, SO_SNDBUF, 200'000);
+  cluster.listeners[0].set_option(IPPROTO_TCP, TCP_MAXSEG, 1000);
+  start_nodes(kStallTimeout);
+  FileDescriptor socket = connect_with_receive_buffer(cluster.listeners[0].address, 2048);
+  const int descriptor = socket.get();
+  RawConnection connection(std::move(socket));
+  ASSERT_TRUE(connection.run_handshake(
+      {cluster.secret, {.source_rank = 2, .channel = static_cast<uint8_t>(Channel::kData)}}));
+  connection.send_all(serialize_frame(make_test_frame(1)));
+  const Origin origin = server->take_delivery().origin;
+
+  std::vector<TimePoint> read_times(kReadsPerWindow, std::chrono::steady_clock::now());
+  server->send_reply(origin, track_frame(make_bulk_frame(1, 1024)));
+  for (int count = 0; count < 100; ++count) {
+    std::this_thread::sleep_for(10ms);
+    std::array<char, 1024> bytes{};
+    std::ignore = ::recv(descriptor, bytes.data(), bytes.size(), 0);
+    const bool is_connected = is_tracked_frame_queued();
+    read_times.push_back(std::chrono::steady_clock::now());
+    if (read_times.back() - read_times.rbegin()[kReadsPerWindow] > kStallTimeout / 2) {
+      GTEST_SKIP() << "the reader was descheduled, so the server may close the connection";
+    }
+    ASSERT_TRUE(is_connected) << "after " << count << " reads";
+  }
+}
+
+TEST_F(FlowControlTest, ReportsTheProgressOfAnIncompleteReplyOnce) {
+  start_nodes();
+  const auto take_progress = [&] {
+    bool has_progress = false;
+    client->call_transport(
+        [&](Transport& transport) { has_progress = transport.take_reply_progress({2}); });
+    return has_progress;
+  };
+  client->send_frame(2, Channel::kData, make_test_frame(1));
+  RawConnection peer(cluster.listeners[2].wait_for_connection());
+  ASSERT_TRUE(peer.run_handshake(Handshake(cluster.secret)));
+  EXPECT_FALSE(take_progress());
+  const std::string reply = serialize_frame(make_bulk_frame(1, 1));
+  peer.send_all(reply.substr(0, 1000));
+  EXPECT_TRUE(wait_until(take_progress));
+  EXPECT_FALSE(take_progress());
+  peer.send_all(reply.substr(1000));
+  client->take_delivery();
+  EXPECT_FALSE(take_progress());
 }
 
 TEST_F(FlowControlTest, WaitingForCreditIsNoStall) {

@@ -1,5 +1,7 @@
 #include "runtime/loopback_cluster.h"
 
+#include <sys/socket.h>
+
 #include <thread>
 
 namespace mayfly {
@@ -11,6 +13,10 @@ bool wait_until(const std::function<bool()>& predicate) {
     std::this_thread::sleep_for(200us);
   }
   return true;
+}
+
+void LoopbackListener::set_option(int level, int option, int value) const {
+  MAYFLY_CHECK(::setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0);
 }
 
 FileDescriptor LoopbackListener::wait_for_connection() const {

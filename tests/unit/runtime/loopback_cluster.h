@@ -14,6 +14,8 @@ bool wait_until(const std::function<bool()>& predicate);
 
 struct LoopbackListener {
   FileDescriptor wait_for_connection() const;
+  /// Accepted sockets inherit the option.
+  void set_option(int level, int option, int value) const;
 
   FileDescriptor socket = *bind_listener({"127.0.0.1", 0});
   Address address = *get_local_address(socket.get());
