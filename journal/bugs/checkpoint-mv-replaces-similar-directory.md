@@ -11,4 +11,4 @@ State: open
   `tests/cluster/checkpoint/test_result_layouts.py::test_mv_moves_into_an_earlier_directory_with_an_equal_entry`,
   expected to fail.
 - **Failed attempts:** Reasoned and rejected: always restoring the target. A repeated `mv temporary/step5 results/step5`
-  would silently give `step5/step5`.
+  would silently give `step5/step5`. So would requiring all of the earlier entries in the source, if the program adds a marker after the move.

@@ -8,7 +8,7 @@ State: open
 - **Cause:** Neither an exit nor `munmap` waits for the writeback there, so /proc is read after the process has been
   reaped or killed. [A pidfd](client-killed-mapper-is-reaped-early.md) keeps the exit status only from Linux 6.15.
 - **Fix:** [For preloaded processes](client-killed-preloaded-mapper.md). Open: without the library, for an inherited mapping,
-  and beyond 48 mappings of a process.
+  beyond 48 mappings of a process, and by reading for one that `mprotect` has made writable after the close.
 - **Test:** `tests/cluster/page_cache/test_old_kernels.py::test_killed_mapper_is_detected_on_an_old_kernel`, an expected
   failure.
 - **Cost:** None.
