@@ -16,6 +16,7 @@ A sleeping process with its own session never woke more than 0.2 s late at a loa
 | 3 s after each pause of a process, and 2.5 s in each `sleep` of a test | 295 | 21 |
 | No `sleep` of a test waits, as if everything else stalled during it | 199 | 2 |
 | A client begins each asynchronous call 1.5 s late | 109 | 1, and 9 that only became slow |
+| Each daemon stops for 0.7 s about every 7 s | 2,670 | 24, in four files that were newer than the programs. With the current programs, none |
 
 | Cause | Repair |
 |---|---|
@@ -27,12 +28,13 @@ A sleeping process with its own session never woke more than 0.2 s late at a loa
 
 ## What still rests on time
 
-These test a timeout of the product, so a longer stall changes the right answer:
+Most of these test a timeout of the product, so a longer stall changes the right answer:
 
 | Tests | Tolerated stall |
 |---|---|
 | The order of inotify events in `test_deferred_creates.py` (2 functions) | 0.9 s: a rival [waits 1 s](bugs/client-announced-call-loses-event.md) for an announced call |
 | `test_job_finishes_if_the_only_signalled_supervisor_replies_first` | 0.8 s: the query of a supervisor has 1 s |
+| `test_first_open_of_a_predicted_file_sends_no_request` | 1 s, for the predictions to arrive. No counter shows that they have |
 | A killed process is not reaped while a node of two is paused (2 tests) | About 6 s: the last node then gives up |
 | Any test that counts requests or evictions | A daemon may stall for less than its lease of 2 s |
 
