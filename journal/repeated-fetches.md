@@ -36,6 +36,11 @@ One run each. The first two rows show the gains of the first two changes nearly 
 On 48 machines, with the first three changes and others, a node sent 500 MiB for the 488 that it read. With links of 300 Mbit/s it sent 591, and retransmitted
 7,836 segments, which are up to 67 MiB.
 
+`mayfly-bench applications` kept its predictions: 12,008 to 12,112 hits against 12,105 to 12,197, in three alternating runs. Their times varied twofold with the load.
+
+At first any piece woke its client. Four readers of 8.6 GB on loopback then slept 7,800 to 8,700 times against 6,900 to 7,400, with 7% more processor time. Now
+only the oldest piece does so for the first 10 ms: 6,800 to 7,400 times, and 2.9 to 3.1 processor seconds against 2.5 to 3.1.
+
 The slabs depend on how far the processes drift apart, which here followed the machine's load. So the replacement was compared in a model: the real
 table of 39 MiB, a prefetch 6 MB ahead, and readers that lag by a random amount. Fetched over distinct bytes:
 

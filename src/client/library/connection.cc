@@ -19,6 +19,8 @@ using HelloDescriptors = std::array<FileDescriptor, ipc::kMaxHelloDescriptorCoun
 
 /// How often a waiting thread checks for signals and for the daemon's exit.
 constexpr std::chrono::milliseconds kCheckInterval = 50ms;
+/// Until then only the oldest request wakes its thread, which saves wake-ups on a fast network.
+constexpr Duration kReorderingDelay = 10ms;
 
 /// The descriptors are invalid if the daemon has refused.
 HelloDescriptors receive_hello(int socket, ipc::HelloMessage& message) {
@@ -186,15 +188,19 @@ SlotMask Connection::replace_states(SlotMask slots, SlotState old_state, SlotSta
 
 SlotMask Connection::wait_for_completion(SlotMask slots, size_t oldest_index) {
   spin_until_completed(header_.slots[oldest_index].state);
-  if (header_.slots[oldest_index].state == SlotState::kCompleted)
-    return SlotMask{1} << oldest_index;
-  while (true) {
+  for (SlotMask rest = slots; rest != 0; rest &= rest - 1) {
+    const int index = std::countr_zero(rest);
+    if (header_.slots[index].state == SlotState::kCompleted) return SlotMask{1} << index;
+  }
+  for (SlotMask awaited_slots = SlotMask{1} << oldest_index;;) {
     const uint32_t wake_count = header_.wake_count;
     // The remaining requests need no wake-up while the caller is awake.
-    if (replace_states(slots, SlotState::kSubmitted, SlotState::kClientSleeping) != 0)
-      return replace_states(slots, SlotState::kClientSleeping, SlotState::kSubmitted);
+    if (replace_states(awaited_slots, SlotState::kSubmitted, SlotState::kClientSleeping) != 0)
+      return replace_states(awaited_slots, SlotState::kClientSleeping, SlotState::kSubmitted);
     if (!is_usable()) return 0;
-    if (!ipc::wait_on_futex_bits(header_.wake_count, wake_count, slots, kCheckInterval)) {
+    const Duration timeout = awaited_slots == slots ? kCheckInterval : kReorderingDelay;
+    if (!ipc::wait_on_futex_bits(header_.wake_count, wake_count, awaited_slots, timeout)) {
+      if (std::exchange(awaited_slots, slots) != slots) announce_returned_loans();
       CallScope::deliver_unhandled_signals();
       // The daemon ends the session if the application has closed the socket.
       if (socket_.use_number([](int socket) { return socket < 0; })) is_socket_lost_ = true;

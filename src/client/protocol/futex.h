@@ -31,7 +31,7 @@ void wake_futex_waiters(const std::atomic<T>& word) {
 inline bool wait_on_futex_bits(const std::atomic<uint32_t>& word, uint32_t value, uint32_t mask,
                                Duration timeout) {
   timespec now = {};
-  ::clock_gettime(CLOCK_MONOTONIC, &now);
+  ::syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);  // libfaketime replaces the function.
   const timespec deadline =
       make_timespec(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec) + timeout);
   return ::syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, value, &deadline, nullptr, mask) == 0 ||
