@@ -24,6 +24,10 @@ constexpr uint64_t kStepDivisor = 4;
 /// The divisors of `kShardsPerNode` with which a long file still has four shards.
 constexpr std::array<uint32_t, 5> kRoundSteps = {1, 2, 4, 8, 16};
 
+/// The space of another node is unknown here, so a range on it is short.
+constexpr uint64_t kMaxRemoteChunkCount = 4;
+constexpr int kRemoteDrawCount = 4;
+
 uint64_t get_remaining_surplus(LocalSpace& space) {
   const StoreUsage& usage = space.get_estimate().usage;
   const uint64_t limit = usage.backup_data_bytes + usage.capacity.total_bytes / kSurplusDivisor;
@@ -52,10 +56,9 @@ bool is_primary_here(const Client& client, ShardId shard) {
 }
 
 /// Shard `s` starts on node `s % node_count`, in *round* `s / node_count`.
-ShardId get_own_shard(const Client& client, uint32_t round) {
+ShardId get_node_shard(const Client& client, NodeId node, uint32_t round) {
   const uint32_t node_count = client.node.get_view().get_node_count();
-  return {(client.node.get_self().value + round % kShardsPerNode * node_count) %
-          client.node.layout.shard_count};
+  return {(node.value + round % kShardsPerNode * node_count) % client.node.layout.shard_count};
 }
 
 /// Chunk `i` of a local range is in round `first_round + i * step`.
@@ -64,18 +67,26 @@ struct RoundWalk {
   uint32_t step = 1;
 };
 
-/// Returns the rounds whose backup should get no new data. A store that is filling up needs the
-/// space of all nodes.
-std::bitset<kShardsPerNode> find_slow_rounds(const Client& client) {
-  std::bitset<kShardsPerNode> slow_rounds;
+/// A store that is filling up needs the space of all nodes.
+bool must_avoid_nodes(const Client& client) {
   if (client.transfers->are_all_peers_normal() || is_bug_planted("slow_backup_gets_new_data"))
-    return slow_rounds;
+    return false;
   const StoreUsage& usage = client.space.get_estimate().usage;
-  if (2 * usage.used.total_bytes > usage.capacity.total_bytes) return slow_rounds;
+  return 2 * usage.used.total_bytes <= usage.capacity.total_bytes;
+}
+
+bool is_normal(const Client& client, NodeId node) {
+  return client.transfers->get_peer_state(node) == PeerState::kNormal;
+}
+
+/// Returns the rounds of `node` whose backup should get no new data.
+std::bitset<kShardsPerNode> find_slow_rounds(const Client& client, NodeId node) {
+  std::bitset<kShardsPerNode> slow_rounds;
+  if (!must_avoid_nodes(client)) return slow_rounds;
   for (uint32_t round = 0; round < kShardsPerNode; ++round) {
-    const CopyId backup =
-        client.node.get_view().get_assignment(get_own_shard(client, round)).backup;
-    slow_rounds[round] = client.transfers->get_peer_state(backup.node) != PeerState::kNormal;
+    const ShardId shard = get_node_shard(client, node, round);
+    slow_rounds[round] =
+        !is_normal(client, client.node.get_view().get_assignment(shard).backup.node);
   }
   return slow_rounds;
 }
@@ -83,8 +94,8 @@ std::bitset<kShardsPerNode> find_slow_rounds(const Client& client) {
 /// Files take turns, which loads the backups evenly. If some are slow, `first_chunk` goes to
 /// another one, and the step is the shortest with which the smallest part of a long file goes to
 /// them.
-RoundWalk select_round_walk(const Client& client, uint32_t first_chunk) {
-  const std::bitset<kShardsPerNode> slow_rounds = find_slow_rounds(client);
+RoundWalk select_round_walk(const Client& client, NodeId node, uint32_t first_chunk) {
+  const std::bitset<kShardsPerNode> slow_rounds = find_slow_rounds(client, node);
   if (slow_rounds.none() || slow_rounds.all()) return {client.local_range_count % kShardsPerNode};
   uint32_t round = 0;
   for (size_t turn = client.local_range_count % (kShardsPerNode - slow_rounds.count());
@@ -101,10 +112,27 @@ RoundWalk select_round_walk(const Client& client, uint32_t first_chunk) {
   return {(round - first_chunk * step) % kShardsPerNode, step};
 }
 
-LocalRange make_local_range(const Client& client, uint64_t begin, uint64_t end) {
-  const RoundWalk walk = select_round_walk(client, begin / client.node.layout.chunk_size);
-  return {begin, end, get_own_shard(client, walk.first_round),
+LocalRange make_local_range(const Client& client, NodeId node, uint64_t begin, uint64_t end) {
+  const RoundWalk walk = select_round_walk(client, node, begin / client.node.layout.chunk_size);
+  return {begin, end, get_node_shard(client, node, walk.first_round),
           walk.step * client.node.get_view().get_node_count()};
+}
+
+/// A slow node gets few backups, and so has no surplus. Hashing would then put its data on the
+/// other slow nodes too. Returns a range on a random node that is not slow, for the start of a
+/// file.
+std::optional<LocalRange> select_remote_range(const Client& client, WritePattern pattern) {
+  const View& view = client.node.get_view();
+  const uint64_t chunk_size = client.node.layout.chunk_size;
+  const uint64_t end =
+      std::min(divide_rounding_up(pattern.size, chunk_size), kMaxRemoteChunkCount) * chunk_size;
+  for (int count = 0; count < kRemoteDrawCount && pattern.bulk_offset < end; ++count) {
+    const NodeId node{
+        static_cast<uint32_t>(client.node.executor.get_random() % view.get_node_count())};
+    if (view.is_storage_member(node) && is_normal(client, node))
+      return make_local_range(client, node, pattern.bulk_offset, end);
+  }
+  return std::nullopt;
 }
 
 /// Returns the offset from which the placement can change for a sequential write of `range`.
@@ -140,8 +168,9 @@ std::optional<LocalRange> plan_local_range(const Client& client, const FileState
   if (surplus == 0 || (!file.inode.local_range && is_on_this_node(std::nullopt)))
     return std::nullopt;
 
-  LocalRange planned =
-      file.inode.local_range ? *file.inode.local_range : make_local_range(client, *offset, 0);
+  LocalRange planned = file.inode.local_range
+                           ? *file.inode.local_range
+                           : make_local_range(client, client.node.get_self(), *offset, 0);
   const uint64_t step = std::min(range.begin, surplus / kStepDivisor) / layout.chunk_size;
   planned.end = (divide_rounding_up(range.end, layout.chunk_size) + step) * layout.chunk_size;
 
@@ -165,11 +194,17 @@ std::optional<LocalRange> predict_local_range(Client& client, FileId directory, 
     return std::nullopt;
   const Layout& layout = client.node.layout;
   const uint64_t surplus = get_remaining_surplus(client.space);
+  if (surplus == 0 && !is_normal(client, client.node.get_self()) && must_avoid_nodes(client) &&
+      !is_bug_planted("slow_node_hashes_its_data")) {
+    ++client.local_range_count;
+    return select_remote_range(client, pattern);
+  }
   const uint64_t chunk_count =
       divide_rounding_up(std::min(pattern.size, surplus / kStepDivisor), layout.chunk_size);
-  const LocalRange range = make_local_range(
-      client, is_primary_here(client, shard) ? layout.chunk_size : pattern.bulk_offset,
-      chunk_count * layout.chunk_size);
+  const LocalRange range =
+      make_local_range(client, client.node.get_self(),
+                       is_primary_here(client, shard) ? layout.chunk_size : pattern.bulk_offset,
+                       chunk_count * layout.chunk_size);
   // A node that was evicted has lost its shards.
   if (!range.is_valid() ||
       !is_primary_here(client, ChunkMap{layout, {}, range}.find_piece(range.begin).shard))

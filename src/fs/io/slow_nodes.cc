@@ -20,9 +20,12 @@ constexpr uint64_t kLateTrafficDivisor = 4;
 constexpr uint32_t kSlowMemberDivisor = 4;
 /// A node without load cannot tell whether it is still slow, so each notice expires.
 constexpr Duration kMinNoticeDuration = 3s;
-constexpr Duration kMaxNoticeDuration = 24s;
-/// A notice that begins within this time of the previous one's expiry lasts twice as long.
-constexpr Duration kRecurrenceInterval = 12s;
+constexpr Duration kMaxNoticeDuration = 48s;
+/// With this part late, as a divisor, a notice lasts four times as long as the previous one.
+/// Healthy nodes on saturated links rarely reach it.
+constexpr uint64_t kConclusiveTrafficDivisor = 2;
+/// A notice's duration is forgotten this long after its expiry.
+constexpr Duration kRecurrenceInterval = 60s;
 
 /// A one-way message would make the endpoint ping `peer`, which then owes an answer.
 template <Message Request>
@@ -95,7 +98,8 @@ Task<> SlowNodes::evaluate_reports() {
       expiry_times_.size() >= view.get_member_count() / kSlowMemberDivisor) {
     co_return;
   }
-  const Duration duration = select_notice_duration();
+  const Duration duration =
+      select_notice_duration(late_bytes * kConclusiveTrafficDivisor >= traffic_bytes);
   spdlog::info("node {} asks to be avoided for {} s: {} nodes waited for {} KiB while it moved {}",
                context_.get_self(), duration / 1s, reporter_count, late_bytes / kKiB,
                traffic_bytes / kKiB);
@@ -107,11 +111,10 @@ Task<> SlowNodes::evaluate_reports() {
   }
 }
 
-Duration SlowNodes::select_notice_duration() {
+Duration SlowNodes::select_notice_duration(bool is_conclusive) {
   const TimePoint now = context_.executor.get_time();
-  notice_duration_ = now < notice_expiry_ + kRecurrenceInterval
-                         ? std::min(2 * notice_duration_, kMaxNoticeDuration)
-                         : kMinNoticeDuration;
+  if (now >= notice_expiry_ + kRecurrenceInterval) notice_duration_ = kMinNoticeDuration;
+  if (is_conclusive) notice_duration_ = std::min(4 * notice_duration_, kMaxNoticeDuration);
   notice_expiry_ = now + notice_duration_;
   return notice_duration_;
 }

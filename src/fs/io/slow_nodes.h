@@ -44,8 +44,7 @@ class SlowNodes {
   void record_notice(NodeId node, Duration duration);
   Task<> evaluate_reports();
   Task<> remove_at_expiry(NodeId node);
-  /// Returns a duration that doubles while this node's notices follow each other closely.
-  Duration select_notice_duration();
+  Duration select_notice_duration(bool is_conclusive);
 
   const NodeContext& context_;
   absl::btree_map<NodeId, TimePoint> expiry_times_;

@@ -154,9 +154,12 @@ class SlowNodeNoticeTest : public testing::Test {
     return options;
   }
 
-  SlowNodeNoticeTest() {
-    Endpoint& endpoint = cluster.get_node(kBackup).get_endpoint();
-    cluster.get_client(kBackup).start_task(endpoint.call(kClient, SlowNodeNotice{3000})).get();
+  SlowNodeNoticeTest() { send_notice(kBackup); }
+
+  void send_notice(NodeId sender) {
+    const SlowNodeNotice notice{3000};
+    Endpoint& endpoint = cluster.get_node(sender).get_endpoint();
+    cluster.get_client(sender).start_task(endpoint.call(kClient, notice)).get();
   }
 
   TestCluster cluster{make_notice_options()};
@@ -178,6 +181,31 @@ TEST_F(SlowNodeNoticeTest, AllChunksOfALongFileAvoidTheNodeUntilTheNoticeExpires
   EXPECT_EQ(cluster.get_node(kClient).get_store_usage().primary_data_bytes, 0);
   cluster.client.store_file(cluster.make_name(kOtherShard), contents).get();
   EXPECT_GT(count_backup_bytes(cluster, kBackup), 0);
+}
+
+TEST_F(SlowNodeNoticeTest, SlowNodeWithoutSurplusStoresItsFilesOnFastNodes) {
+  const std::string small_contents = contents.substr(0, 4 * cluster.get_options().chunk_size);
+  const auto count_bytes_on_slow_nodes = [&] {
+    uint64_t byte_count = 0;
+    for (const NodeId node : {kBackup, kClient}) {
+      const StoreUsage usage = cluster.get_node(node).get_store_usage();
+      byte_count += usage.primary_data_bytes + usage.backup_data_bytes;
+    }
+    return byte_count;
+  };
+  const auto store_files = [&](size_t file_count) {
+    const uint64_t start_bytes = count_bytes_on_slow_nodes();
+    for (size_t count = 0; count < file_count; ++count) {
+      for (const NodeId node : {kBackup, kClient}) send_notice(node);
+      const EntryName name = cluster.make_name(kOtherShard);
+      cluster.client.store_file(name, small_contents).get();
+      EXPECT_TRUE(cluster.observer.load_file(name).get() == small_contents);
+    }
+    return (count_bytes_on_slow_nodes() - start_bytes) / small_contents.size();
+  };
+  store_files(100);  // Uses up the surplus.
+  EXPECT_LE(store_files(20), 2);
+  EXPECT_GE(run_with_bug("slow_node_hashes_its_data", [&] { return store_files(20); }), 8);
 }
 
 }  // namespace
