@@ -55,6 +55,8 @@ and 62 on 32, and now at most 8. The check for entries took 2 on 20 nodes and 5 
 - The inode of a shared file has a row for each writing node, and each registration and flush decodes and replicates all of it. With 16 processes a node, a node
   sent 4.5 registrations and 10 flushes for the shared checkpoint, on 16 nodes and on 64. The busiest sender of replication sent 126 kB and 1,004 kB:
   8 times as much for 4 times the nodes. On 256 machines the busiest node sent 47 MiB more than the mean, and that phase took 4.4 s against 1.8 s on 32.
-  That this primary is the limit there is inferred, not measured. A record for each writer, or one mutation for many flushes, would remove the growth.
+  Such an inode has 6.3 kB with 256 writers, and takes 20 µs to decode and 29 µs to encode. A flush decodes it about four times, so those 47 MiB stand for 7,800
+  mutations and about 0.9 s of one thread. With 1,000 writers the same arithmetic gives 13 s.
+  That this primary is the limit on 256 machines is inferred, not measured. A record for each writer, or one mutation for many flushes, would remove the growth.
 - A rank of that checkpoint writes its 22 records one after another, and the ranks of a node write into the same chunk. So each step waits for one pair of nodes, also a slow one.
 - A removal costs one request, two recalls and one replication, on 16 nodes and on 64.
