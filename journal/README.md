@@ -52,7 +52,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A node with an MTU mismatch is evicted after about 21 s instead of 10 if it is sending a backlog](bugs/core-faulty-node-with-backlog-is-evicted-late.md)
 - [A disk that fills during re-protection stalls all writers of a half-empty store](bugs/core-full-disk-stalls-writers-during-reprotection.md)
 - [In a full store under repeated faults, resident memory exceeds `--memory`](bugs/core-full-store-exceeds-memory-limit.md)
-- [Small reads of a file that all nodes read go to one holder](bugs/core-hot-file-overloads-its-primary.md)
 - [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
 - [Above 512 nodes, a silent death stalls the other nodes for more than 5 s](bugs/core-lease-stalls-large-stores.md)
 - [Calls to a shard whose holders are both silent each wait for a whole timeout](bugs/core-lost-shard-blocks-calls.md)
@@ -471,6 +470,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Trimming the heap could outlast the lease](bugs/core-heap-trim-outlasts-lease.md)
 - [With 4 daemons on 3 hosts, the crash of one host stopped the store for good](bugs/core-host-with-half-of-the-voters.md)
 - [A node that serves one file to all others is evicted](bugs/core-hot-file-evicts-its-holder.md)
+- [Small reads of a file that all nodes read go to one holder](bugs/core-hot-file-overloads-its-primary.md)
 - [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
 - [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
 - [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
@@ -1038,6 +1038,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Real descriptors, and shared memory only for reads](real-descriptors.md)
 - [Capacity and rebalancing](rebalancing.md)
 - [Precopies that survive the job](recoverable-precopies.md)
+- [Readers of a hot file as relays](relay-reads.md)
 - [Assertions in release builds](release-assertions.md)
 - [Bytes that are fetched more than once](repeated-fetches.md)
 - [Replication](replication.md)

@@ -63,4 +63,4 @@ Reading the local backup saves one fetch in N-1. With 8 nodes that was within th
 A primary calls a file hot when four other nodes hold it. Half of the later readers then send large reads to
 the backup, and all do for the later chunks of a local range. Each node fetches a block at most twice, so the
 load grows with nodes and not processes. Forwarding between the nodes' caches was not built: a flat field of
-15 MB costs each of its eight holders about 1 GB at 256 nodes.
+15 MB costs each of its eight holders about 1 GB at 256 nodes. [It was built later.](relay-reads.md)

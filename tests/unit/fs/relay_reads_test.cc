@@ -4,6 +4,7 @@
 #include <numbers>
 #include <numeric>
 #include <random>
+#include <ranges>
 
 #include <gtest/gtest.h>
 
@@ -38,7 +39,6 @@ struct HotScanResult {
   uint64_t mean_sent_bytes = 0;
   Duration duration{};
   size_t relay_request_count = 0;
-  size_t plan_request_count = 0;
 };
 
 EntryName make_hot_name(size_t index) { return {kRootDirectory, fmt::format("p{:03}", index)}; }
@@ -114,14 +114,10 @@ struct HotScanCluster : TestCluster {
     for (const Future<Empty>& reader : start_readers()) reader.get();
     std::vector<uint64_t> sent = get_sent_bytes();
     std::ranges::transform(sent, sent_before, sent.begin(), std::minus());
-    const std::vector<FrameSummary> requests = take_requests();
     const uint64_t mean = std::reduce(sent.begin(), sent.end()) / sent.size();
     return {static_cast<double>(std::ranges::max(sent)) / static_cast<double>(mean),
-            std::ranges::max(sent),
-            mean,
-            get_simulation().get_time() - start_time,
-            count_requests<ReadRelayedData>(requests),
-            count_requests<ReadHotData>(requests)};
+            std::ranges::max(sent), mean, get_simulation().get_time() - start_time,
+            count_requests<ReadRelayedData>(take_requests())};
   }
 
   const HotScan scan;
@@ -309,6 +305,9 @@ size_t count_stale_reads(uint32_t seed, size_t& relay_request_count) {
     cluster.run_for(random() % 2 == 0 ? random() % 100 * 1ms : random() % 4 * 1s);
     cluster.observer.store_file(name, std::string(size, static_cast<char>(round + 1))).get();
     if (fault == 0) cluster.resume_node(victim);
+    // Another process of each node learns the new version while fetches are still in flight.
+    for (const NodeId node : cluster.get_live_nodes())
+      std::ignore = cluster.get_client(node).look_up(name);
     for (const auto& [node, read] : reads) stale_count += std::ranges::min(read.get()) < round;
     cluster.get_network().set_conditions({});
     if (fault == 1) cluster.restart_node(victim);
@@ -324,6 +323,11 @@ TEST(RelayReadsTest, FaultsAndWritersNeverGiveStaleBytes) {
   for (uint32_t seed = 0; seed < kSeedCount; ++seed)
     EXPECT_EQ(count_stale_reads(seed, relay_request_count), 0) << "seed " << seed;
   EXPECT_GT(relay_request_count, 10 * kSeedCount);
+  EXPECT_TRUE(run_with_bug("relay_caches_old_version", [&] {
+    return std::ranges::any_of(std::views::iota(0U, 3 * kSeedCount), [&](uint32_t seed) {
+      return count_stale_reads(seed, relay_request_count) > 0;
+    });
+  }));
 }
 
 }  // namespace
