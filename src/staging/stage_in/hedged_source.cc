@@ -137,12 +137,19 @@ class HedgedSource final : public ImportSource {
 
   Task<Result<uint64_t>> read_range(SourceFile file, uint64_t begin, uint64_t end,
                                     std::stop_token promotion, BlockHandler on_blocks) override {
+    // An attempt continues after the stored data. Its check of the version covers that data too.
+    const BlockHandler store_blocks = [&](BlockList blocks) -> Task<Status> {
+      const uint64_t stored_end = blocks.back().get_end();
+      CO_RETURN_IF_ERROR(co_await on_blocks(std::move(blocks)));
+      if (stored_end < end) begin = stored_end;
+      co_return {};
+    };
     co_return co_await run_attempts<Result<uint64_t>>([&](const AttemptRef& attempt) {
-      attempt->on_blocks = &on_blocks;
+      attempt->on_blocks = &store_blocks;
       if (attempt->peer) return read_remotely(attempt, file, {begin, end});
       return local_source_->read_range(
           file, begin, end, promotion,
-          std::bind_front(call_handler<BlockList>, attempt, &on_blocks));
+          std::bind_front(call_handler<BlockList>, attempt, &store_blocks));
     });
   }
 

@@ -204,6 +204,25 @@ TEST(TakeoverTest, ImportContinuesIfTheDaemonOfTheCommandIsCutOff) {
   EXPECT_TRUE(compare_trees(cluster.read_store(kOtherNode), cluster.get_input()));
 }
 
+TEST(TakeoverTest, ImportContinuesAChunkAfterItsStoredPieces) {
+  const auto count_stored_bytes = [](bool has_hang) {
+    StagingCluster cluster;
+    size_t read_count = 0;
+    delay_calls(cluster, [&](const Operation& operation) {
+      const bool is_counted = cluster.get_calling_node() == kLateNode && operation.name == "read" &&
+                              operation.path == "/input/large";
+      return has_hang && is_counted && ++read_count > 2 ? kHangDuration : 0s;
+    });
+    EXPECT_TRUE(check_success(import_input(cluster)));
+    EXPECT_TRUE(compare_trees(cluster.read_store(), cluster.get_input()));
+    uint64_t byte_count = 0;
+    for (const NodeId node : cluster.get_nodes().get_live_nodes())
+      byte_count += cluster.get_nodes().get_node(node).get_stack().get_counters().staged_in_bytes;
+    return byte_count;
+  };
+  EXPECT_EQ(count_stored_bytes(true), count_stored_bytes(false));
+}
+
 TEST(TakeoverTest, FileThatWaitsOnEveryNodeMovesOnlyAFewTimes) {
   expect_rule_is_needed("takeover_timeout_is_constant", [] {
     StagingCluster cluster(16);
