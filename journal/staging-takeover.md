@@ -72,6 +72,14 @@ in the archive take 0.1 s, for 3,200 files of 20 kB, so only the takeover matter
 | Two files of 384 MiB | 0.65, 0.67, 0.57 | 0.56, 0.54, 0.56 |
 | 20,000 files of 100 bytes | 3.7, 2.2, 3.4 | 3.2, 3.1, 3.4 |
 
+On 256 machines with unlimited links, one run each. The later builds also have the grouped report records and the changes for reads and slow nodes, so this is their common gain.
+
+| Build | Half | 90% | Last | The limit at raw TCP's rate | MiB sent by a node: mean, most | Processors idle until 90% |
+|---|---|---|---|---|---|---|
+| Before | 13.4 s | 13.8 s | 37.2 s | 2.5 s | 532, 677 | 42% |
+| After | 8.3 s | 8.7 s | 11.3 s | 3.9 s, with segments of 8,960 bytes | 524, 674 | 22% |
+| After, without that limit on segments | 6.9 s | 7.2 s | 8.8 s | 2.5 s | 521, 660 | 21% |
+
 ## Wrong guesses
 
 - **A node is stalled if no archive call returns.** The checks of the mount for newly arriving work return while its reads hang. Progress is now counted for each attempt.
@@ -82,6 +90,7 @@ in the archive take 0.1 s, for 3,200 files of 20 kB, so only the takeover matter
 
 ## What stands in the way
 
+- The processors. In the last run the kernel and its tunnel took 41% of them, the daemons of both stores 25%, and the hosts 13%. The aim of twice the limit is **missed**: it is 2.9 to 3.5 times.
 - A slow node's running files, up to 32 and the rest of one batch, are not moved while they make progress.
 - A slow node is still the backup of its share, and on these machines a server of the archive.
 - An import moves only for a hang, not for a slow node, and through one other node at a time.
