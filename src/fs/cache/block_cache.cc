@@ -53,7 +53,7 @@ Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, 
   drop_allowance_ = std::min(drop_allowance_ + (end - begin) / kDropDivisor, max_drop_allowance_);
   uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
   if (RelayReads::is_hot(client, file)) {
-    hot_usage_.record_read(reader.file, {begin, end});
+    hot_usage_.record_read(reader.file, {begin, end}, client.node.executor.get_time());
     if (end - begin < kLargeRead) prefetch_regions(reader, {begin, end});
   }
   if (end - begin < kLargeRead && can_prefetch())
@@ -104,7 +104,8 @@ bool BlockCache::record_hit(Client& client, const FileState& file, ByteRange ran
                             RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
   record_block_reads(reader, range);
-  if (RelayReads::is_hot(client, file)) hot_usage_.record_read(reader.file, range);
+  if (RelayReads::is_hot(client, file))
+    hot_usage_.record_read(reader.file, range, client.node.executor.get_time());
   const uint64_t readahead = history_.record_read_position(file.get_id(), range.begin, range.end);
   return range.get_length() < kLargeRead && read_ahead_into_table(reader, range, readahead);
 }

@@ -8,10 +8,13 @@ namespace {
 constexpr size_t kMaxRegionCount = 32;
 constexpr size_t kMinRegionCount = 3;
 constexpr uint64_t kWasteDivisor = 8;
+/// Reads after a longer gap belong to another phase of the job.
+constexpr Duration kHistoryLifetime = 1s;
 
 }  // namespace
 
-void RegionUsage::record_read(const Attributes& file, ByteRange range) {
+void RegionUsage::record_read(const Attributes& file, ByteRange range, TimePoint now) {
+  if (std::exchange(last_read_time_, now) < now - kHistoryLifetime) regions_.clear();
   for (uint64_t offset = range.begin; offset < range.end;) {
     const uint64_t index = offset / kRelayRegionSize;
     const uint64_t end = std::min(range.end, (index + 1) * kRelayRegionSize);

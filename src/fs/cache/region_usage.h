@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/executor.h"
 #include "metadata/protocol/relay_messages.h"
 
 namespace mayfly {
@@ -10,7 +11,7 @@ namespace mayfly {
 /// nearly all, one fetch of the region replaces the two requests that each slab would need.
 class RegionUsage {
  public:
-  void record_read(const Attributes& file, ByteRange range);
+  void record_read(const Attributes& file, ByteRange range, TimePoint now);
 
   /// Returns whether whole regions would have added at most 1/8 to the recent reads.
   bool is_dense() const;
@@ -24,6 +25,7 @@ class RegionUsage {
   };
 
   std::deque<Region> regions_;  ///< In the order of their first reads.
+  TimePoint last_read_time_ = TimePoint::min();
 };
 
 }  // namespace mayfly
