@@ -28,6 +28,8 @@ Task<> run_transfer(TransferMonitor& monitor, std::shared_ptr<HedgedRead> state,
   monitor.end_transfer(transfer, static_cast<bool>(blocks));
   --state->running_count;
   if (!blocks) monitor.add_duplicate_budget(std::exchange(state->reserved_bytes, 0));
+  if (!blocks && &transfer == &state->duplicate && is_bug_planted("refused_duplicate_is_hole"))
+    blocks = BlockList();
   const bool has_data = state->result && *state->result;
   if (!has_data && (blocks || &transfer == &state->first)) state->result = std::move(blocks);
   state->first.changed.notify_all();

@@ -1,3 +1,5 @@
+#include <random>
+
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
@@ -102,6 +104,65 @@ TEST(HedgedReadTest, DuplicatesStayWithinTheirBudget) {
   };
   EXPECT_EQ(scenario(), UnreadFile::kWindowReadCount);
   EXPECT_GT(run_with_bug("duplicates_unlimited", scenario), UnreadFile::kWindowReadCount);
+}
+
+struct ScheduleResult {
+  size_t wrong_read_count = 0;
+  size_t backup_read_count = 0;
+};
+
+/// Rewrites and reads one block, while its holders pause, lose their leases and return.
+void run_random_schedule(uint32_t seed, ScheduleResult& result) {
+  std::minstd_rand random(seed);
+  const auto draw_delay = [&](uint32_t max_ms) { return random() % max_ms * 1ms; };
+  TestCluster cluster(UnreadFile::make_hedging_options());
+  std::string contents = make_contents(kBlockSize, 0);
+  const TestFile file = cluster.add_file(contents);
+  const ShardId shard = cluster.find_shard(kMainShard);
+  for (uint64_t round = 1; round <= 4; ++round) {
+    const ShardAssignment assignment = cluster.get_latest_view().get_assignment(shard);
+    const NodeId primary = assignment.primary.node;
+    std::vector<NodeId> others = cluster.get_live_nodes();
+    std::erase(others, primary);
+    std::erase(others, assignment.backup.node);
+    const TestClient reader = cluster.get_client(others[round % 2]);
+    const TestClient writer = cluster.get_client(others[2]);
+    if (random() % 2 == 0) {
+      // The backup loses its lease, and misses a write if it is evicted in time.
+      cluster.drop_membership_frames(assignment.backup.node);
+      cluster.run_for(draw_delay(3000));
+    }
+    contents = make_contents(kBlockSize, 2 * round);
+    writer.store_file(file.name, contents).get();
+    cluster.run_briefly();
+    const FileHandle handle = reader.open_file(file.id).get();
+    cluster.take_requests();
+    cluster.pause_node(primary);
+    const Future<std::string> read = reader.read_file(handle);
+    cluster.run_for(draw_delay(1000));
+    const std::string next_contents = make_contents(kBlockSize, 2 * round + 1);
+    const Future<FileId> write = writer.store_file(file.name, next_contents);
+    cluster.run_for(draw_delay(3000));
+    result.backup_read_count += count_requests<ReadSettledData>(cluster.take_requests());
+    cluster.resume_node(primary);
+    cluster.rejoin_node(assignment.backup.node);
+    write.get();
+    if (read.get() != contents && read.get() != next_contents) ++result.wrong_read_count;
+    if (reader.load_file(file.name).get() != next_contents) ++result.wrong_read_count;
+    reader.close_file(handle).get();
+  }
+}
+
+TEST(HedgedReadTest, ReadsAreCurrentWhileBothCopiesFailAtRandomTimes) {
+  const auto run_schedules = [] {
+    ScheduleResult result;
+    for (uint32_t seed = 1; seed <= 20; ++seed) run_random_schedule(seed, result);
+    return result;
+  };
+  const ScheduleResult result = run_schedules();
+  EXPECT_EQ(result.wrong_read_count, 0);
+  EXPECT_GE(result.backup_read_count, 40);
+  EXPECT_GT(run_with_bug("refused_duplicate_is_hole", run_schedules).wrong_read_count, 0);
 }
 
 }  // namespace
