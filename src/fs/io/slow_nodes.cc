@@ -19,12 +19,11 @@ constexpr uint64_t kLateTrafficDivisor = 4;
 /// At most this part of the members, as a divisor, pass their load on to the others.
 constexpr uint32_t kSlowMemberDivisor = 4;
 /// A node without load cannot tell whether it is still slow, so each notice expires.
-constexpr Duration kMinNoticeDuration = 3s;
-constexpr Duration kMaxNoticeDuration = 48s;
-/// With this part late, as a divisor, a notice lasts four times as long as the previous one.
-/// Healthy nodes on saturated links rarely reach it.
-constexpr uint64_t kConclusiveTrafficDivisor = 2;
-/// A notice's duration is forgotten this long after its expiry.
+constexpr Duration kMinNoticeDuration = 5s;
+constexpr Duration kMaxNoticeDuration = 45s;
+/// A notice that begins within `kRecurrenceInterval` of the last one's expiry is so many times
+/// longer.
+constexpr int kRecurrenceFactor = 3;
 constexpr Duration kRecurrenceInterval = 60s;
 
 /// A one-way message would make the endpoint ping `peer`, which then owes an answer.
@@ -98,8 +97,7 @@ Task<> SlowNodes::evaluate_reports() {
       expiry_times_.size() >= view.get_member_count() / kSlowMemberDivisor) {
     co_return;
   }
-  const Duration duration =
-      select_notice_duration(late_bytes * kConclusiveTrafficDivisor >= traffic_bytes);
+  const Duration duration = select_notice_duration();
   spdlog::info("node {} asks to be avoided for {} s: {} nodes waited for {} KiB while it moved {}",
                context_.get_self(), duration / 1s, reporter_count, late_bytes / kKiB,
                traffic_bytes / kKiB);
@@ -111,10 +109,11 @@ Task<> SlowNodes::evaluate_reports() {
   }
 }
 
-Duration SlowNodes::select_notice_duration(bool is_conclusive) {
+Duration SlowNodes::select_notice_duration() {
   const TimePoint now = context_.executor.get_time();
-  if (now >= notice_expiry_ + kRecurrenceInterval) notice_duration_ = kMinNoticeDuration;
-  if (is_conclusive) notice_duration_ = std::min(4 * notice_duration_, kMaxNoticeDuration);
+  notice_duration_ = now < notice_expiry_ + kRecurrenceInterval
+                         ? std::min(kRecurrenceFactor * notice_duration_, kMaxNoticeDuration)
+                         : kMinNoticeDuration;
   notice_expiry_ = now + notice_duration_;
   return notice_duration_;
 }

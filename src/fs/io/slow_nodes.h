@@ -44,7 +44,7 @@ class SlowNodes {
   void record_notice(NodeId node, Duration duration);
   Task<> evaluate_reports();
   Task<> remove_at_expiry(NodeId node);
-  Duration select_notice_duration(bool is_conclusive);
+  Duration select_notice_duration();
 
   const NodeContext& context_;
   absl::btree_map<NodeId, TimePoint> expiry_times_;
