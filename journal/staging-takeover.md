@@ -80,6 +80,9 @@ On 256 machines with unlimited links, one run each. The later builds also have t
 | After | 8.3 s | 8.7 s | 11.3 s | 3.9 s, with segments of 8,960 bytes | 524, 674 | 22% |
 | After, without that limit on segments | 6.9 s | 7.2 s | 8.8 s | 2.5 s | 521, 660 | 21% |
 
+With links of 300 Mbit/s there was **no gain** without a hang: 26.9 s (half 20.5 s, 90% 21.4 s), against 26.8 s for the earlier build on other machines. Until 90%, a node sent
+25.1 MiB/s, where raw TCP gave 25.8 on those other machines. That rate makes the limit 19 s, and the nominal one 13.7 s. A node sent 539 MiB, and at most 605. The tail of 5.5 s was not traced.
+
 ## Wrong guesses
 
 - **A node is stalled if no archive call returns.** The checks of the mount for newly arriving work return while its reads hang. Progress is now counted for each attempt.
