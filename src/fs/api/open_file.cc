@@ -192,7 +192,10 @@ Task<Result<ReadResult>> OpenFile::read_for_comparison(uint64_t offset, uint64_t
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
     Credit credit = co_await client_.memory.acquire_for_read(length);
-    Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
+    // Only staging requires a lease, and it leaves a file's next chunk to another node.
+    const bool stays_in_chunk = limits.required_lease.has_value();
+    Result<ReadResult> result =
+        co_await read_data(client_, *file_, offset, length, scope, stays_in_chunk);
     const CallingProcess process = co_await CurrentProcess();
     CO_RETURN_IF_ERROR(check_lease(client_, process));
     CO_RETURN_IF_ERROR(check_access(process));

@@ -48,10 +48,12 @@ bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
 }
 
 Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,
-                                               uint64_t end, RequestScope scope) {
+                                               uint64_t end, RequestScope scope,
+                                               uint64_t read_limit) {
   const Reader reader{client, file.inode.attributes, scope};
   drop_allowance_ = std::min(drop_allowance_ + (end - begin) / kDropDivisor, max_drop_allowance_);
-  uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
+  uint64_t readahead =
+      std::min(history_.record_read_position(file.get_id(), begin, end), read_limit - end);
   if (RelayReads::is_hot(client, file)) {
     hot_usage_.record_read(reader.file, {begin, end}, client.node.executor.get_time());
     if (end - begin < kLargeRead) prefetch_regions(reader, {begin, end});

@@ -30,9 +30,9 @@ class BlockCache {
   static bool is_cacheable(const Client& client, const FileState& file);
 
   /// Reads from offset `begin` to `end` within a cacheable file. Fails with kConflict if the file
-  /// changes meanwhile. Blocks from the table have no checksum.
+  /// changes meanwhile. Blocks from the table have no checksum. Readahead ends by `read_limit`.
   Task<Result<BlockList>> read_range(Client& client, FileState& file, uint64_t begin, uint64_t end,
-                                     RequestScope scope);
+                                     RequestScope scope, uint64_t read_limit = UINT64_MAX);
 
   /// Makes the table's pages resident, so that no insertion waits for its four page faults.
   Task<> populate_table();

@@ -59,7 +59,7 @@ Task<Result<BlockList>> read_uncached(Client& client, FileState& file, FileRange
 }  // namespace
 
 Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
-                                   uint64_t length, RequestScope scope) {
+                                   uint64_t length, RequestScope scope, bool stays_in_chunk) {
   const CallingProcess process = co_await CurrentProcess();
   // A process in another PID namespace has no id.
   const bool is_application = process.get_session_id != nullptr;
@@ -79,9 +79,12 @@ Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t off
   // Must not suspend after the fetch: the next reply may lack a size that a sole survivor measured.
   const uint64_t end = std::min(offset + length, file.get_attributes().size);
   if (offset >= end) co_return ReadResult{};
+  const uint64_t chunk_size = client.node.layout.chunk_size;
+  const uint64_t read_limit =
+      stays_in_chunk ? divide_rounding_up(end, chunk_size) * chunk_size : UINT64_MAX;
   Task<Result<BlockList>> read =
       BlockCache::is_cacheable(client, file)
-          ? client.blocks.read_range(client, file, offset, end, scope)
+          ? client.blocks.read_range(client, file, offset, end, scope, read_limit)
           : read_uncached(client, file, {file.get_id(), offset, end}, survival, scope);
   CO_ASSIGN_OR_RETURN(BlockList blocks, co_await read);
   co_return ReadResult{end - offset, std::move(blocks)};

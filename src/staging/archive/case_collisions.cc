@@ -126,6 +126,13 @@ Task<Status> CaseCollisions::compare_names(FileId directory) {
   co_return {};
 }
 
+Task<> CaseCollisions::prepare_for_names(uint64_t estimated_count) {
+  if (ignores_case_ || estimated_count < kMaxUnprobedNameCount) co_return;
+  const Result<bool> result =
+      co_await attempt_.call_archive([this](Archive& archive) { return probe_archive(archive); });
+  if (result) ignores_case_ = *result;
+}
+
 Task<Status> CaseCollisions::claim_name(FileId directory, const std::string& name) {
   if (!is_plain_name(name)) {
     if (!std::exchange(has_compared_names_, true))

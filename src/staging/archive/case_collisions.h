@@ -30,6 +30,10 @@ class CaseCollisions {
   /// `find_colliding_names` decides.
   Task<Status> claim_name(FileId directory, const std::string& name);
 
+  /// Makes the probe of a large directory now. Later it would stall the listing, while each of its
+  /// calls waits for the directory's lock behind this node's copies.
+  Task<> prepare_for_names(uint64_t estimated_count);
+
   std::string get_scratch_directory() const;
 
   /// Supplies an earlier result of `probe_name_folding`, which a full archive would refuse.

@@ -56,12 +56,16 @@ class StageOutDirectory final : public StoreDirectory {
       case_collisions_.set_name_folding(
           precopies_.get_table(attempt_.get_job()).find_name_folding(get_store_directory()));
     }
-    co_return co_await attempt_.call_archive(
-        [this](Archive& archive) { return scan_temporary_files(archive); });
+    CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
+        [this](Archive& archive) { return scan_temporary_files(archive); }));
+    may_probe_early_ = true;
+    co_return {};
   }
 
   Task<Result<std::vector<ListedEntry>>> read_entries() override {
     CO_ASSIGN_OR_RETURN(std::vector<ListedEntry> entries, co_await StoreDirectory::read_entries());
+    if (std::exchange(may_probe_early_, false))
+      co_await case_collisions_.prepare_for_names(get_estimated_entry_count());
     for (const ListedEntry& entry : entries) {
       if (!foreign_temporaries_.empty()) co_await unlink_foreign_temporary_files(entry.name);
     }
@@ -225,6 +229,7 @@ class StageOutDirectory final : public StoreDirectory {
   CaseCollisions case_collisions_;
   CheckpointNames checkpoint_names_;
   bool has_hidden_entries_ = false;
+  bool may_probe_early_ = false;           ///< The destination exists, and no entry has been read.
   std::optional<uint32_t> original_mode_;  ///< Set while the directory is made writable.
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.
   Status unlink_status_;  ///< A temporary file that remains could still be renamed.

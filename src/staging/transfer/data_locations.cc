@@ -6,7 +6,8 @@ namespace mayfly::staging {
 namespace {
 
 constexpr Duration kQueryTimeout = 1s;
-/// The node that has written a file copies this many chunks. Their backups share the others.
+/// The node that has written a file copies at most this many chunks. Their backups share the
+/// others.
 constexpr uint64_t kMaxWriterChunkCount = 16;
 /// A holder gets this many files of a directory beyond 5/4 of the mean.
 constexpr size_t kMaxExcessFileCount = 8;
@@ -72,10 +73,11 @@ Task<std::optional<LocalRange>> find_local_range(const Attempt& attempt, FileId 
 }
 
 ShardId choose_chunk_shard(const StagingEnvironment& environment, const ChunkMap& map,
-                           uint64_t chunk_index) {
+                           uint64_t chunk_index, bool has_many_files) {
   const ChunkPiece piece = map.find_piece(chunk_index * map.layout.chunk_size);
   const ShardAssignment& assignment = environment.membership.get_view().get_assignment(piece.shard);
-  const bool is_copied_by_writer = assignment.primary.node == environment.endpoint.get_self() &&
+  const bool is_copied_by_writer = has_many_files &&
+                                   assignment.primary.node == environment.endpoint.get_self() &&
                                    chunk_index < kMaxWriterChunkCount;
   if (!piece.is_in_local_range || is_copied_by_writer ||
       assignment.state != ShardState::kProtected) {

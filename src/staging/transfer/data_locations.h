@@ -15,9 +15,9 @@ void handle_location_queries(WorkerContext& context);
 Task<std::optional<LocalRange>> find_local_range(const Attempt& attempt, FileId file);
 
 /// Returns a shard whose primary holds chunk `chunk_index` of `map`, which it should copy for this
-/// node.
+/// node. With `has_many_files`, the files keep the nodes busy, and one need not be spread.
 ShardId choose_chunk_shard(const StagingEnvironment& environment, const ChunkMap& map,
-                           uint64_t chunk_index);
+                           uint64_t chunk_index, bool has_many_files);
 
 /// Assigns the files of one directory to the nodes that hold their first chunks.
 class FileRouter {

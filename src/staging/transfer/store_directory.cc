@@ -77,6 +77,7 @@ Task<Result<Attributes>> StoreDirectory::look_up_source() {
 Task<Result<std::vector<DirectoryEntry>>> StoreDirectory::read_first_pages() {
   constexpr size_t kMaxFilesPerNode = 128;
   constexpr size_t kMaxFilesPerVisit = 64;
+  constexpr size_t kMinSampleCount = 8;
   constexpr size_t kMaxUnsampledNodeCount = 8;
   const StagingEnvironment& environment = attempt_.get_environment();
   const uint32_t node_count = environment.membership.get_view().get_node_count();
@@ -103,6 +104,8 @@ Task<Result<std::vector<DirectoryEntry>>> StoreDirectory::read_first_pages() {
     }
   } while (!cursor_.remaining.empty() && cursor_.remaining.back().first_group == 0 &&
            (max_count <= kMaxFilesPerNode || get_shards_per_visit() > 1));
+  // The maximum of a few small counts says little about their mean.
+  if (max_count >= kMinSampleCount) estimated_entry_count_ = max_count * node_count;
   if (max_count > kMaxFilesPerNode) {
     cursor_ = {.directory = cursor_.directory,
                .shards_per_visit = std::max(1U, std::bit_floor(get_shards_per_visit()))};

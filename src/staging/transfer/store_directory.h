@@ -26,6 +26,9 @@ class StoreDirectory : public DirectoryCopier {
   const DirectoryWork& get_work() const { return work_; }
   PreservedAttributes get_attributes() const { return attributes_; }
 
+  /// Returns 0 until the first `read_entries`, and for a directory that it has not sampled.
+  uint64_t get_estimated_entry_count() const { return estimated_entry_count_; }
+
   /// Returns the hidden name of the directory's copy while it has precopies but does not exist in
   /// the archive. A move or a change of the mode changes that name, because the copy's group, ACL
   /// and layout were fixed when it was created.
@@ -42,6 +45,7 @@ class StoreDirectory : public DirectoryCopier {
   DirectoryCursor cursor_;
   Status listing_status_;  ///< The error that has followed the entries of `read_first_pages`.
   std::optional<DirectoryEntry> source_file_;  ///< If set, it counts as the only entry.
+  uint64_t estimated_entry_count_ = 0;
   bool is_source_file_listed_ = false;
   PreservedAttributes attributes_;
 };

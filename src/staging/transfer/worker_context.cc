@@ -118,9 +118,11 @@ Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, Ch
                                                             Scheduler::LossHandler on_loss,
                                                             std::optional<LocalRange> local_range) {
   const Layout& layout = environment.layout;
+  const bool has_many_files =
+      get_pools(attempt).running_files.get_acquired_amount() > concurrency / 2;
   const ChunkMap map{layout, work.store_file, local_range};
   const auto get_shard = [&](ByteRange chunk) {
-    return choose_chunk_shard(environment, map, chunk.begin / layout.chunk_size);
+    return choose_chunk_shard(environment, map, chunk.begin / layout.chunk_size, has_many_files);
   };
   FileChecksum checksum{work.file_size};
   TaskGroup calls(environment.executor);

@@ -21,6 +21,17 @@ Task<Status> write_in_pieces(FileSystem& file_system, std::string path, std::str
   co_return co_await file_system.close_file(handle);
 }
 
+size_t count_remote_reads(SimulatedCluster& cluster, const std::function<void()>& action) {
+  size_t count = 0;
+  cluster.get_network().set_frame_filter([&](const FrameSummary& frame) {
+    count += !frame.is_reply && frame.channel == Channel::kData ? 1 : 0;
+    return FrameAction::kDeliver;
+  });
+  action();
+  cluster.get_network().set_frame_filter(nullptr);
+  return count;
+}
+
 /// Its files are written by applications, so they have local ranges.
 class WrittenCluster : public StagingCluster {
  public:
@@ -54,13 +65,8 @@ class WrittenCluster : public StagingCluster {
   }
 
   size_t count_remote_reads_of_stage_out() {
-    size_t count = 0;
-    get_nodes().get_network().set_frame_filter([&](const FrameSummary& frame) {
-      count += !frame.is_reply && frame.channel == Channel::kData ? 1 : 0;
-      return FrameAction::kDeliver;
-    });
-    EXPECT_TRUE(check_success(stage_out()));
-    get_nodes().get_network().set_frame_filter(nullptr);
+    const size_t count =
+        count_remote_reads(get_nodes(), [this] { EXPECT_TRUE(check_success(stage_out())); });
     EXPECT_TRUE(compare_trees(get_output(), read_store()));
     return count;
   }
@@ -82,6 +88,29 @@ TEST(DataLocationTest, ChunksOfALargeFileAreReadWithoutTheNetworkOnAllNodes) {
   }});
   EXPECT_EQ(cluster.count_remote_reads_of_stage_out(), 0);
   EXPECT_EQ(nodes.size(), kWriterCount);
+}
+
+TEST(DataLocationTest, StagingFetchesNoChunkAhead) {
+  constexpr uint64_t kReadChunkCount = 4;
+  Simulation simulation(1);
+  ClusterOptions options{.node_count = 8, .shard_count = 64, .locality = {.places_locally = false}};
+  options.budget.readahead_bytes = 4 * kMiB;
+  SimulatedCluster cluster(simulation, options);
+  ASSERT_TRUE(cluster.wait_until_protected());
+  SimulatedNode& node = cluster.get_node({1});
+  const auto file_system =
+      node.get_stack().create_fenced_file_system(node.get_view().get_lease_id({1}));
+  ASSERT_TRUE(node.run_task(write_store_file(*file_system, "/file", std::string(kMaxIoSize, 'x'))));
+  const auto file = node.run_task(resolve_store_path(*file_system, "/file"));
+  const auto opened = node.run_task(file_system->open_file(*file, {}));
+  ASSERT_TRUE(opened);
+  const size_t count = count_remote_reads(cluster, [&] {
+    const uint64_t length = kReadChunkCount * options.chunk_size;
+    EXPECT_TRUE(node.run_task(file_system->read_file(opened->handle, 0, length)));
+    simulation.run_for(10ms);
+  });
+  EXPECT_LE(count, kReadChunkCount);
+  EXPECT_TRUE(node.run_task(file_system->close_file(opened->handle)));
 }
 
 TEST(DataLocationTest, SingleWriterDoesNotCopyAllFiles) {

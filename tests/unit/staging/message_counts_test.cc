@@ -174,6 +174,13 @@ TEST(MessageCountTest, ListingOfALargeDirectoryFetchesABatchWithEachMessage) {
   StagingCluster cluster(kNodeCount, 1, {}, /*shards_per_node=*/64);
   EXPECT_TRUE(cluster.run_task(make_store_directory(cluster.get_file_system(), "/data")));
   write_on_all_nodes(cluster, overwrite_store_file, "/data", "1", kFileCount);
+  // The probe for case folding unlinks its file, and must not queue behind the copies.
+  bool has_renamed = false;
+  cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) {
+    has_renamed |= operation.name == "rename";
+    EXPECT_FALSE(has_renamed && operation.name == "unlink");
+    return Status();
+  }});
   MessageCounter counter(cluster);
   EXPECT_TRUE(check_success(cluster.stage_out()));
   EXPECT_EQ(cluster.get_output().size(), kFileCount);
