@@ -10,6 +10,10 @@ State: open
   limited the evictions. One lost segment delayed all retries of a renewal.
 - **Fix:** In part. [Only a failed path evicts](../slow-nodes.md), a third node confirms other verdicts, and retirements have a budget. A node that
   other voters hear keeps its membership for 4 s.
+  A later run with 300 Mbit/s still revoked eight leases during the slab reads. Judging by the chosen nodes, each time one of a hot holder's
+  255 peers had heard nothing for 5.5 s; the reporters' logs were not kept. Such a link is now probed on two connections. While two others have
+  recovered by themselves within 20 s, it counts only after 20 s, and so does a real failure
+  (`CongestionTest.FailedLinkAmongRecoveringOnesEvictsOnlyIfItPersists`).
 - **Remains:** A node is still evicted if no voter hears it for a whole lease, as when each of its packets queues for 2 s.
   `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/unit/replication` shows that at 256 KiB/s.
 - **Test:** In `tests/unit/membership`:

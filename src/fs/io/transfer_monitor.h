@@ -27,7 +27,7 @@ struct Transfer : ListHook {
 enum class PeerState : uint8_t {
   kNormal,
   kSlow,  ///< See `SlowNodes`.
-  kLate,  ///< A transfer of this node is late there now. The peer may be dead.
+  kLate,  ///< Several transfers of this node are late there now. The peer may be dead.
 };
 
 /// Finds the transfers of this node that are late, and so the peers to avoid.
@@ -44,7 +44,8 @@ class TransferMonitor {
   void end_transfer(Transfer& transfer, bool has_succeeded);
 
   PeerState get_peer_state(NodeId peer) const {
-    if (late_counts_.contains(peer)) return PeerState::kLate;
+    const auto late = late_counts_.find(peer);
+    if (late != late_counts_.end() && late->second >= kMinLateCount) return PeerState::kLate;
     return slow_nodes_.contains(peer) ? PeerState::kSlow : PeerState::kNormal;
   }
   bool are_all_peers_normal() const { return late_counts_.empty() && slow_nodes_.is_empty(); }
@@ -57,6 +58,7 @@ class TransferMonitor {
 
  private:
   static constexpr size_t kSampleCount = 16;
+  static constexpr uint32_t kMinLateCount = 2;  ///< One lost packet makes one transfer late.
 
   struct Sample {
     Duration latency{};
