@@ -451,6 +451,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A create that spanned its node's eviction could return a descriptor of a freed file](bugs/core-create-across-eviction-gives-eio.md)
 - [With unequal disks, a dead node's capacity still raised the admission limit](bugs/core-dead-peer-raises-limit.md)
 - [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
+- [The echoes of all members displace the data of a slow node](bugs/core-echoes-flood-slow-node.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
 - [Suspected: an append whose reply an eviction loses is repeated after a hole was punched over it](bugs/core-erased-append-without-reply-is-repeated.md)
 - [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
@@ -927,6 +928,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Sharing the archive: limits and priorities](archive-throttle.md)
 - [How long the final stage-out waits by default](archive-wait.md)
 - [Faulting the arena's pages in ahead of need](arena-population.md)
+- [Avoiding a slow node, and repeating late reads](avoiding-slow-nodes.md)
 - [Baseline](baseline.md)
 - [The batch host is one more node](batch-host.md)
 - [The design of mayfly-bench](benchmark-design.md)
