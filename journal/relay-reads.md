@@ -36,7 +36,7 @@ The relays' own gain is from the simulator, with links of 300 Mbit/s and a round
 | Workload | Limit, s | Without: s, busiest over mean | With |
 |---|---|---|---|
 | 256 nodes, slabs of 64 files of 500 kB | 0.8 | 15.0, 7.2 | 2.2, 1.41 |
-| 256 nodes, one file of 15 MB | 0.4 | A holder was retired | 1.5, 2.35 |
+| 256 nodes, one file of 15 MB | 0.4 | Not timed: a node was retired as slow | 1.5, 2.35 |
 | 64 nodes, one file of 15 MB | 0.4 | 10.7, 12.0 | 1.2, 2.1 |
 | 48 nodes, slabs of 200 files of **equal** size | 2.6 | 4.4, 1.22 | 4.8 to 5.3, 1.2 to 1.3 |
 
