@@ -84,6 +84,6 @@ On one busy machine. The first row has two runs, the second three, and the other
 ## What remains
 
 - A renewal still waits for a long callback of either partition, and 2 s of that are silence.
-- A reader still asks for more bytes at once than its link can take. That now costs only time.
+- A reader still asks for more bytes at once than its link can take. [The receive window](receive-window.md) now bounds those in the network.
 - Foreign traffic that overflows a queue of under 5 ms looks like a lossy link. Nothing limits those evictions.
 - A node that is retired by mistake loses its primaries, and so its local writes, for the rest of the job.

@@ -9,5 +9,6 @@ State: fixed
   for each of those 2,048 requests, which took at least 78% of the daemon's processor time. So it missed its lease.
 - **Fix:** The open files are in up to 4,096 lists by shard, and a request walks one of them. The walk does not yield: a list has
   about 250 of a million open files.
-- **Test:** `FileSystemTest.ReportOfHoldsDoesNotVisitTheOpenFilesOfOtherShards`.
+- **Test:** `FileSystemTest.ReportOfHoldsDoesNotVisitTheOpenFilesOfOtherShards`, which takes 16 s without the fix and 0.2 s with it. The tester's case with
+  96,000 open files had no eviction of a live node, and a stall of 1.5 s (one run).
 - **Cost:** Up to 64 KiB of memory.
