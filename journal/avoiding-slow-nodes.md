@@ -67,6 +67,8 @@ the tail of writing intermediates was 6.6 and 2.2 s in two runs, against 5.3 s, 
   expiry is expensive: 64 workers have created their files, and so chosen their shards, before the first byte is late.
 - Long notices only if half of the node's traffic was late. On 48 machines that told slow nodes from healthy ones. On 256, the slow ones
   announced themselves at 0.3 to 0.4, as soon as they passed the threshold.
+- Three reporters at any size, and a quarter of the members. With links of 300 Mbit/s and 20% retransmissions, 132 of 256 machines announced themselves, with a
+  median of 6 reporters. Without the limit the median was 14. Replaying those logs with 10 reporters leaves 30 of 180 notices in the first run, and 56 of 68 in the second.
 
 ## Retirement
 
@@ -79,4 +81,6 @@ call. That shortens the others' write phase from 21 to 14 s, and lengthens its o
 - A slow machine's own work. On 48 machines, five ran alone for the last 8 of 18 s, at an estimated 40 MiB/s.
 - Detection takes over a second, and the node must then work off what was placed on it.
 - Metadata, small files, shared files and stage-in's hashed chunks still go to a slow node. A write cannot be repeated elsewhere.
-- With links of 300 Mbit/s, 18 of 48 machines sent a notice at some time, most of them once. Each such notice costs that node's share of the capacity.
+- A healthy node can still send a notice. On saturated links, the others then carry its share, at most a seventh more. The final thresholds have not run on machines.
+- With 300 Mbit/s on 256 machines, the benchmark's coordinating machine was evicted: it lost 9 to 20% of its packets while its daemon was idle, probably
+  to the workers' reports. The daemon does not read its interface's counters, so it [cannot see foreign traffic](slow-nodes.md#what-remains).

@@ -11,13 +11,16 @@ namespace {
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kEvaluationDuration = 500ms;
-/// Fewer reporters may share a fault of their own.
-constexpr size_t kMinReporterCount = 3;
+/// The reporters must be this part of the members, as a divisor, within the two bounds. On
+/// saturated links, a healthy node often loses the packets of a few peers at once.
+constexpr uint32_t kReporterDivisor = 6;
+constexpr uint32_t kMinReporterCount = 3;
+constexpr uint32_t kSufficientReporterCount = 10;
 /// The late bytes must be this part of a node's traffic, as a divisor. About half of that traffic
 /// is for other nodes, and some transfers of every node are late by chance.
 constexpr uint64_t kLateTrafficDivisor = 4;
-/// At most this part of the members, as a divisor, pass their load on to the others.
-constexpr uint32_t kSlowMemberDivisor = 4;
+/// At most this part of the members, as a divisor, or else one, pass their load on to the others.
+constexpr uint32_t kSlowMemberDivisor = 8;
 /// A node without load cannot tell whether it is still slow, so each notice expires.
 constexpr Duration kMinNoticeDuration = 5s;
 constexpr Duration kMaxNoticeDuration = 45s;
@@ -91,10 +94,12 @@ Task<> SlowNodes::evaluate_reports() {
   const uint64_t late_bytes = std::exchange(late_bytes_, 0);
   const size_t reporter_count = std::exchange(reporters_, {}).size();
   const View& view = context_.get_view();
+  const uint32_t required_count = std::clamp(view.get_member_count() / kReporterDivisor,
+                                             kMinReporterCount, kSufficientReporterCount);
   const bool is_slow =
-      reporter_count >= kMinReporterCount && late_bytes * kLateTrafficDivisor >= traffic_bytes;
+      reporter_count >= required_count && late_bytes * kLateTrafficDivisor >= traffic_bytes;
   if (!is_slow || is_bug_planted("slow_node_not_announced") ||
-      expiry_times_.size() >= view.get_member_count() / kSlowMemberDivisor) {
+      expiry_times_.size() >= std::max(view.get_member_count() / kSlowMemberDivisor, 1U)) {
     co_return;
   }
   const Duration duration = select_notice_duration();
