@@ -21,7 +21,7 @@ ClusterOptions make_relay_options(uint32_t node_count) {
   options.budget.store_bytes = 256 * kMiB;
   options.budget.client_bytes = options.budget.reply_bytes = 8 * kMiB;
   options.budget.readahead_bytes = 6 * kMiB;
-  options.budget.block_cache_bytes = 16 * kMiB;
+  options.budget.block_cache_bytes = 8 * kMiB;
   return options;
 }
 
@@ -137,10 +137,10 @@ std::vector<uint64_t> make_file_sizes(size_t count, uint64_t mean_size) {
 
 TEST(RelayReadsTest, NodesSendEquallyWhileTheHotFileChanges) {
   const auto scenario = [] {
-    return HotScanCluster({32, 8, make_file_sizes(48, 400'000), 64'000}).run_scan().busiest_ratio;
+    return HotScanCluster({64, 8, make_file_sizes(24, 400'000), 64'000}).run_scan().busiest_ratio;
   };
   EXPECT_LE(scenario(), 2);
-  EXPECT_GT(run_with_bug("hot_files_not_relayed", scenario), 2);
+  EXPECT_GT(run_with_bug("hot_files_not_relayed", scenario), 3);
 }
 
 TEST(RelayReadsTest, NoNodeSendsMuchOfOneLargeFile) {
