@@ -1058,6 +1058,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The whole-cluster simulator](simulator.md)
 - [A slow node is retired, and only a failed path evicts](slow-nodes.md)
 - [Eight million small files](small-files.md)
+- [The stage-out on many nodes](stage-out-at-scale.md)
 - [Staging sparse files](sparse-staging.md)
 - [Staging in `mayfly status`](staging-status.md)
 - [Idle nodes take over staging work](staging-takeover.md)

@@ -11,22 +11,8 @@ constexpr Duration kQueryTimeout = 1s;
 constexpr uint64_t kMaxWriterChunkCount = 16;
 /// A holder gets this many files of a directory beyond 5/4 of the mean.
 constexpr size_t kMaxExcessFileCount = 8;
-
-struct FileLocation {
-  uint64_t size = 0;
-  std::optional<LocalRange> local_range;
-  bool has_known_copy = false;  ///< The node knows a precopy or a published copy.
-};
-
-/// Asks the primary of the inodes `files`. The reply has one element for each.
-struct LocateFiles {
-  static constexpr std::string_view kName = "staging.LocateFiles";
-  static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = std::vector<FileLocation>;
-
-  Job job;
-  std::vector<FileId> files;
-};
+/// After so many batches without a local range, a node samples its small batches.
+constexpr size_t kMaxMissCount = 32;
 
 Task<Result<LocateFiles::Reply>> locate_files(WorkerContext& context, LocateFiles request) {
   LocateFiles::Reply locations;
@@ -87,12 +73,23 @@ ShardId choose_chunk_shard(const StagingEnvironment& environment, const ChunkMap
   return {assignment.backup.node.value % map.layout.shard_count};
 }
 
+bool FileRouter::should_route(const PrimaryGroup<ListedEntry>& batch) {
+  constexpr size_t kMaxSampledBatchSize = 7;
+  constexpr size_t kSampleInterval = 16;
+  const bool is_sampled =
+      miss_count_ >= kMaxMissCount && batch.items.size() <= kMaxSampledBatchSize;
+  return !is_sampled || ++miss_count_ % kSampleInterval == 0;
+}
+
 Task<std::vector<ShardId>> FileRouter::choose_shards(const PrimaryGroup<ListedEntry>& batch) {
   std::vector<FileId> files;
   files.reserve(batch.items.size());
   for (const ListedEntry& entry : batch.items) files.push_back({entry.inode});
   const std::vector<FileLocation> locations = co_await query_primary(attempt_, batch.shard, files);
   const Layout& layout = attempt_.get_environment().layout;
+  const bool has_local_range = std::ranges::any_of(
+      locations, [](const FileLocation& location) { return location.local_range.has_value(); });
+  miss_count_ = has_local_range ? 0 : miss_count_ + 1;
   file_count_ += files.size();
   std::vector<ShardId> shards(files.size(), batch.shard);
   for (size_t index = 0; index < files.size(); ++index) {

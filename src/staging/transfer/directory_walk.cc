@@ -47,7 +47,7 @@ class DirectoryWalk {
         destination_status_(work.destination_status),
         listed_files_(context, attempt.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize),
         routed_files_(context, kMaxBatchSize),
-        router_(attempt),
+        router_(context, attempt),
         queries_(context.environment.executor),
         records_(context.publisher, attempt),
         batches_(context.environment.executor),
@@ -224,7 +224,7 @@ class DirectoryWalk {
   Task<> add_batch(PendingBatches::Batch batch) {
     context_.publisher.add_progress(attempt_, {.found_file_count = batch.items.size()});
     if (attempt_.get_job().transfer.direction == Direction::kStageIn || mode_ != JobMode::kCopy ||
-        !destination_status_) {
+        !destination_status_ || !router_.should_route(batch)) {
       co_return co_await send_batch(std::move(batch));
     }
     co_await queries_.wait_for_capacity(kMaxQueryCount);

@@ -82,7 +82,8 @@ struct WorkerContext {
   const size_t concurrency;
   const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
   const size_t page_size;    ///< The number of archive entries, or of chunks, read together.
-  size_t pending_file_count = 0;  ///< Those that the walks have listed and not sent yet.
+  size_t pending_file_count = 0;   ///< Those that the walks have listed and not sent yet.
+  size_t location_miss_count = 0;  ///< The batches since one had a file with a local range.
   size_t sent_directory_count = 0;
   uint64_t cloned_result_bytes = 0;
   WorkPools archive_pools;

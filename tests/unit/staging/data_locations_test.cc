@@ -1,5 +1,7 @@
 // A stage-out copies data on a node that holds it.
 
+#include "staging/transfer/data_locations.h"
+
 #include <ranges>
 
 #include <gmock/gmock.h>
@@ -120,6 +122,29 @@ TEST(DataLocationTest, SingleWriterDoesNotCopyAllFiles) {
   const std::map<NodeId, size_t> counts = cluster.count_renames_of_stage_out();
   EXPECT_EQ(counts.size(), kWriterCount);
   EXPECT_LT(std::ranges::max(std::views::values(counts)), kFileCount * 2 / 3);
+}
+
+TEST(DataLocationTest, TreeOfSmallFilesCostsFewQueries) {
+  constexpr size_t kFileCount = 600;
+  WrittenCluster cluster;
+  FileSystem& file_system = cluster.get_file_system();
+  const auto root = cluster.run_task(resolve_store_path(file_system, "/data"));
+  for (size_t index = 0; index < kFileCount; ++index) {
+    EXPECT_TRUE(cluster.run_task(file_system.make_directory(*root, std::to_string(index), 0755)));
+    EXPECT_TRUE(
+        cluster.run_task(write_store_file(file_system, fmt::format("/data/{}/file", index), "1")));
+  }
+  size_t query_count = 0;
+  cluster.get_nodes().get_network().set_frame_filter([&](const FrameSummary& frame) {
+    if (!frame.is_reply && frame.message_type == get_message_type<staging::LocateFiles>())
+      ++query_count;
+    return FrameAction::kDeliver;
+  });
+  EXPECT_TRUE(check_success(cluster.stage_out()));
+  cluster.get_nodes().get_network().set_frame_filter(nullptr);
+  EXPECT_EQ(cluster.get_output().size(), 2 * kFileCount);
+  // Without sampling, three of four directories would ask another node.
+  EXPECT_LT(query_count, kFileCount / 3);
 }
 
 testing::AssertionResult check_repeated_stage_out() {
