@@ -37,6 +37,7 @@ both directions together. Seconds until half and all had finished, one run each,
 | All but the choice of the copy to read | 7.2, 8.5 | 6.0, 7.2 |
 | All but duplicates | 7.2, 8.5 | 6.1, 6.7 |
 | All | 7.2, 8.5 | 6.1, 6.7 |
+| All, with the final thresholds | 7.3, 8.7 | 6.0, 6.8 |
 
 So the notices are the gain. Duplicates gain nothing here. They serve a dead or paused holder: reads of an open file go on after 0.15 to
 0.5 s, and not at the eviction. With one of the 32 nodes destroyed at the peak, the write phase was 1.0 s longer and the read phase 0.8 s,

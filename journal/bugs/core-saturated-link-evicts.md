@@ -16,6 +16,8 @@ State: open
   (`CongestionTest.FailedLinkAmongRecoveringOnesEvictsOnlyIfItPersists`).
 - **Remains:** A node is still evicted if no voter hears it for a whole lease, as when each of its packets queues for 2 s.
   `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/unit/replication` shows that at 256 KiB/s.
+  Another program's traffic that overflows a short queue still looks like a lossy link. That probably evicted the benchmark's coordinating
+  machine in [a run on 256 machines](../avoiding-slow-nodes.md#what-stands-in-the-way). Counting the interface's bytes as load is untried.
 - **Test:** In `tests/unit/membership`:
   `DataPathTest.LackOfProcessorTimeEvictsNobody`, `LossesOfTheMeasuringNodesAffectNoOtherNode`, `LateRenewalOfANodeThatOtherVotersHearEvictsNobody` and `SuspicionBudgetTest`.
 - **Cost:** A failed link to the leader stalls for 4 s instead of 2, up to 256 nodes. A loaded
