@@ -63,7 +63,7 @@ The node that lists a directory asks each inode's primary for the local ranges o
 | The holder writes, and the primary renames | It would serve precopies too. But the rename would need one more lookup under the lock |
 | Every file goes to its holder | A single writer would create all files one at a time. A holder gets at most 8 more than 5/4 of the mean |
 | The writer always copies a file's first 16 chunks | **Built, and removed:** the two large files took 3.4 to 4.6 s against 2.7 to 3.4 s. That is within the noise, but one node had 15 of a file's 48 chunks, and its writes to one file are serial too. It now does so only while it has many files. Otherwise the backups copy the local range |
-| A query for every batch | **Built, and changed:** 512 directories of 8 tiny files cost 22% more bytes of messages. After 32 batches without a local range, a node samples its small batches |
+| A query for every batch | **Built, and changed:** 512 directories of 8 tiny files cost 22% more bytes of messages. After 32 batches without a local range, a node now samples its small batches, which removes that |
 
 What a node knows about a published copy moves to the inode's primary, where a repeated stage-out and a pass look for it.
 
@@ -79,7 +79,11 @@ The options, all rejected by reasoning:
 | Final names in a hidden directory, which is renamed once | It takes five off. But an interrupted stage-out would publish nothing, and the temporary name is the fence against a resumed node |
 | One rename for a precopy instead of two | A successor could not find the name that a hung call is about to rename. `RENAME_NOREPLACE` would fence it, but NFS refuses that flag |
 
-So the final stage-out of precopies gains from the groups, the listing and the window, but makes two renames for each file under the lock.
+With links of 300 Mbit/s, and before files were copied by their holders, 256 machines took 19.4 s: about 140 ms for each file, with the links at 40%. Probably
+each of the 16 messages under the lock waits behind some node's 1 MB, which takes 28 ms. That is inferred, and only a link that lets small packets overtake would remove it.
+The command took 5.5 s more, and its node was evicted at about the time of its start.
+
+The final stage-out of precopies gains from the groups, the listing and the window, but makes two renames for each file under the lock.
 
 A pass still runs on the inode's primary, which keeps the table of precopies, so the first chunk of a precopy crosses the network. So does a file that is staged out again
 to another path.
