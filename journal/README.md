@@ -437,6 +437,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [`fallocate` could succeed without extending the file after a read-only period](bugs/core-allocation-trusts-survivor-size.md)
 - [A peer on a saturated link was declared unreachable while its replies arrived](bugs/core-saturated-peer-is-unreachable.md)
+- [A machine that stalled was evicted for packet loss on a lossless network](bugs/core-stall-counts-as-loss.md)
 - [A reader that got its replies slowly lost its connection](bugs/core-slow-reader-loses-connection.md)
 - [The loss of a failure domain got a node with many open files evicted repeatedly](bugs/core-domain-loss-evicts-readers.md)
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)

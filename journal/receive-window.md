@@ -55,7 +55,7 @@ With three times the memory, and so more requests in flight, retransmissions fel
 - Nothing bounds one sender with many receivers, except its own queueing discipline. [Relays](../docs/architecture.md#metadata) remove the common case.
 - A small mutation, and a lookup after it, wait for the earlier bulk mutations of their shard. With pools that held 4 s of the link's rate, a `stat` took 3 to 5 s at p99, against 0.3 s with 1.3 s.
 - On 256 machines at 300 Mbit/s, the phases whose requests are bounded by the client's pool (9.8 MB at `--memory 2500M`) sent 25 to 26 of 35.8 MiB/s, and the one that borrows memory for
-  readahead 32. A larger pool may close that gap; 16 local nodes showed no gain from it.
+  readahead 32. A larger pool may close that gap; 16 and 32 local nodes showed no gain from it, and 32 had two to four times the retransmission timeouts.
 - Segments are limited to 8,960 bytes. With the machines' MTU of 60,000 and unlimited links, removing the limit took reading the intermediates from 5.7 to 4.3 s (90% of the machines, one run each).
   It stays, since large segments [overflow a limited link](failover-stall.md), and the size is fixed when a connection opens.
 - In a profile of one such machine, the daemon's I/O thread had 10.5% of both cores, and zeroing new pages of the RAM tier 7.2%. The tunnel had 17%. No system call stood out, so none was removed.

@@ -71,12 +71,9 @@ uint64_t Connection::take_acknowledged_bytes() {
 RetransmissionCounts Connection::take_retransmission_counts() {
   const uint64_t sent_bytes = sent_bytes_;
   if (sent_bytes == 0) return {};  // The socket is final once frames are sent.
-  const RetransmissionCounts previous = taken_counts_;
-  // The segment size can shrink.
-  taken_counts_ = {sent_bytes, std::max(previous.retransmitted_bytes,
-                                        count_retransmitted_bytes(socket_->get()))};
-  return {sent_bytes - previous.sent_bytes,
-          taken_counts_.retransmitted_bytes - previous.retransmitted_bytes};
+  const uint64_t lost_bytes = loss_counter_.take_lost_bytes(
+      owner_.get_executor().get_time(), count_retransmitted_bytes(socket_->get()));
+  return {sent_bytes - std::exchange(taken_sent_bytes_, sent_bytes), lost_bytes};
 }
 
 void Connection::start_outgoing(ConnectionKey key, std::string address, Duration delay) {

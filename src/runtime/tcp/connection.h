@@ -8,6 +8,7 @@
 #include "runtime/tcp/frame_parser.h"
 #include "runtime/tcp/frame_writer.h"
 #include "runtime/tcp/handshake.h"
+#include "runtime/tcp/loss_counter.h"
 #include "runtime/tcp/receive_window.h"
 #include "runtime/tcp/tcp_transport.h"
 
@@ -140,8 +141,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   FrameWriter writer_;  ///< Belongs to the flush in progress.
   std::atomic<uint64_t> sent_bytes_ = 0;
-  uint64_t acknowledged_bytes_ = 0;    ///< Belongs to the caller of `take_acknowledged_bytes`.
-  RetransmissionCounts taken_counts_;  ///< Belongs to the caller of `take_retransmission_counts`.
+  uint64_t acknowledged_bytes_ = 0;  ///< Belongs to the caller of `take_acknowledged_bytes`.
+  // These two belong to the caller of `take_retransmission_counts`.
+  uint64_t taken_sent_bytes_ = 0;
+  LossCounter loss_counter_;
 
   std::atomic<bool> is_delivery_check_scheduled_ = false;
   std::atomic<bool> has_payload_progress_ = false;

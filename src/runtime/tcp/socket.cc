@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstddef>
 #include <limits>
 #include <optional>
 
@@ -53,6 +54,24 @@ std::optional<tcp_info> read_tcp_info(int socket) {
   socklen_t size = sizeof(info);
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
   return info;
+}
+
+// The indexes of 32-bit fields of the kernel's `tcp_info`, of which glibc declares only a prefix.
+constexpr size_t kSndMssIndex = 4;
+constexpr size_t kTotalRetransIndex = 25;
+constexpr size_t kMinRttIndex = 37;
+constexpr size_t kDsackDupsIndex = 54;
+constexpr size_t kRcvOoopackIndex = 56;
+using TcpInfoFields = std::array<uint32_t, kRcvOoopackIndex + 1>;
+static_assert(offsetof(tcp_info, tcpi_snd_mss) == kSndMssIndex * sizeof(uint32_t));
+static_assert(offsetof(tcp_info, tcpi_total_retrans) == kTotalRetransIndex * sizeof(uint32_t));
+
+/// The fields that the kernel lacks are 0.
+TcpInfoFields read_tcp_info_fields(int socket) {
+  TcpInfoFields fields{};
+  socklen_t size = sizeof(fields);
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, fields.data(), &size) != 0) return {};
+  return fields;
 }
 
 msghdr make_message(std::span<const iovec> segments) {
@@ -141,18 +160,14 @@ uint64_t count_unacknowledged_bytes(int socket) {
 }
 
 uint64_t count_retransmitted_bytes(int socket) {
-  const tcp_info info = read_tcp_info(socket).value_or(tcp_info{});
-  return uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss;
+  const TcpInfoFields fields = read_tcp_info_fields(socket);
+  const uint32_t total_count = fields[kTotalRetransIndex];
+  const uint32_t needless_count = std::min(total_count, fields[kDsackDupsIndex]);
+  return uint64_t{total_count - needless_count} * fields[kSndMssIndex];
 }
 
 ReceiveState get_receive_state(int socket) {
-  // The indexes of 32-bit fields of the kernel's `tcp_info`, of which glibc declares only a prefix.
-  constexpr size_t kSndMssIndex = 4;
-  constexpr size_t kMinRttIndex = 37;
-  constexpr size_t kRcvOoopackIndex = 56;
-  std::array<uint32_t, kRcvOoopackIndex + 1> fields{};
-  socklen_t size = sizeof(fields);
-  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, fields.data(), &size) != 0) return {};
+  const TcpInfoFields fields = read_tcp_info_fields(socket);
   return {fields[kRcvOoopackIndex], fields[kMinRttIndex] * 1us, fields[kSndMssIndex]};
 }
 

@@ -38,7 +38,8 @@ Result<size_t> receive_bytes(int socket, std::span<const iovec> segments);
 /// Returns how many of the sent bytes the peer's kernel has not acknowledged.
 uint64_t count_unacknowledged_bytes(int socket);
 
-/// Returns the number of retransmitted segments times the current segment size.
+/// Returns the number of retransmitted segments times the current segment size. From Linux 4.19 on,
+/// it omits those that the peer has received twice: a stalled machine causes them without any loss.
 uint64_t count_retransmitted_bytes(int socket);
 
 struct ReceiveState {

@@ -1,5 +1,6 @@
 #include "runtime/tcp/socket.h"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -7,6 +8,9 @@
 #include <array>
 
 #include <gtest/gtest.h>
+
+#include "runtime/loopback_cluster.h"
+#include "runtime/tcp/loss_counter.h"
 
 namespace mayfly {
 namespace {
@@ -41,6 +45,56 @@ TEST(SocketTest, LosslessInterfaceKeepsLargeSegments) {
   for (const FileDescriptor& socket : connect_sockets("127.0.0.1")) {
     EXPECT_GT(get_tcp_option(socket, TCP_MAXSEG), kJumboSegmentBytes);
   }
+}
+
+struct RetransmittedSegments {
+  uint64_t total_count = 0;
+  uint64_t reported_count = 0;  ///< By `count_retransmitted_bytes`.
+};
+
+/// Sends a byte while `receiver`, which may be `sender`, drops all packets until two
+/// retransmissions.
+RetransmittedSegments cause_retransmissions(const FileDescriptor& sender,
+                                            const FileDescriptor& receiver) {
+  const auto read_info = [&] {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    EXPECT_EQ(::getsockopt(sender.get(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+    return info;
+  };
+  EXPECT_TRUE(wait_until([&] { return read_info().tcpi_state == TCP_ESTABLISHED; }));
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_packet};
+  EXPECT_EQ(::setsockopt(receiver.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  EXPECT_EQ(::send(sender.get(), "x", 1, 0), 1);
+  EXPECT_TRUE(wait_until([&] { return read_info().tcpi_total_retrans > 1; }));
+  const int unused = 0;
+  EXPECT_EQ(::setsockopt(receiver.get(), SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof(unused)), 0);
+  EXPECT_TRUE(wait_until([&] { return count_unacknowledged_bytes(sender.get()) == 0; }));
+  const tcp_info info = read_info();
+  return {info.tcpi_total_retrans, count_retransmitted_bytes(sender.get()) / info.tcpi_snd_mss};
+}
+
+TEST(SocketTest, RetransmissionOfALostSegmentCounts) {
+  const auto [client, server] = connect_sockets("127.0.0.1");
+  EXPECT_GE(cause_retransmissions(client, server).reported_count, 2);
+}
+
+TEST(SocketTest, RetransmissionThatThePeerReceivesTwiceDoesNotCount) {
+  const auto [client, server] = connect_sockets("127.0.0.1");
+  const RetransmittedSegments segments = cause_retransmissions(client, client);
+  EXPECT_LT(segments.reported_count, segments.total_count);
+}
+
+TEST(LossCounterTest, OmitsARetransmissionThatTheNextSampleRefutes) {
+  LossCounter counter;
+  const TimePoint start_time = TimePoint() + 1h;
+  EXPECT_EQ(counter.take_lost_bytes(start_time, 0), 0);
+  EXPECT_EQ(counter.take_lost_bytes(start_time + 600ms, 3000), 0);
+  EXPECT_EQ(counter.take_lost_bytes(start_time + 610ms, 1000), 1000);
+  EXPECT_EQ(counter.take_lost_bytes(start_time + 620ms, 1000), 0);
+  EXPECT_EQ(counter.take_lost_bytes(start_time + 5s, 6000), 5000);
+  EXPECT_EQ(counter.take_lost_bytes(start_time + 9s, 2000), 0);
 }
 
 TEST(SocketTest, CloseResetsOnlyWithinAHostAndKeepsTheLastMessage) {
