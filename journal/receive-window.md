@@ -40,6 +40,16 @@ It needs no message. Without losses it sets no option, and costs a receiving con
 So the window removes about 60% of the retransmissions, and **gains no time here**: the busiest link sent 1.08 to 1.28 times the needed bytes, and was about 90% used or more in both variants.
 With three times the memory, and so more requests in flight, retransmissions fell from 15,368 to 4,278 and from 14,094 to 4,286 (one run).
 
+On 48 machines at 300 Mbit/s, one run each. The second also has other changes, so the times are not the window's own gain.
+
+| Phase | Retransmitted segments a node: before, after | MiB sent a node: before, after | Seconds until 90% finished: before, after | Share of the link's rate until then, after |
+|---|---|---|---|---|
+| Read projections | 2,017; 530 | 267; 250 | 10.3; 9.6 | 74% |
+| Write intermediates | 2,204; 675 | 518; 501 | 20.8; 20.7 | 69% |
+| Read intermediates | 7,836; 1,019 | 591; 528 | 19.5; 19.0 | 80% |
+
+**The aim of 85% is missed.** The tunnel and the kernel took about 40% of the median machine at these rates; which part of the gap is due to that was not measured.
+
 ## Wrong guesses and failed attempts
 
 - The first version shrank by a quarter at any loss, and derived its bounds from the latest rate. On reflection, one lossy peer or one loss in a quiet
@@ -56,6 +66,6 @@ With three times the memory, and so more requests in flight, retransmissions fel
 - A small mutation, and a lookup after it, wait for the earlier bulk mutations of their shard. With pools that held 4 s of the link's rate, a `stat` took 3 to 5 s at p99, against 0.3 s with 1.3 s.
 - On 256 machines at 300 Mbit/s, the phases whose requests are bounded by the client's pool (9.8 MB at `--memory 2500M`) sent 25 to 26 of 35.8 MiB/s, and the one that borrows memory for
   readahead 32. A larger pool may close that gap; 16 and 32 local nodes showed no gain from it, and 32 had two to four times the retransmission timeouts.
-- Segments are limited to 8,960 bytes. With the machines' MTU of 60,000 and unlimited links, removing the limit took reading the intermediates from 5.7 to 4.3 s (90% of the machines, one run each).
-  It stays, since large segments [overflow a limited link](failover-stall.md), and the size is fixed when a connection opens.
+- Segments are limited to 8,960 bytes. With the machines' MTU of 60,000, the whole job on 48 of them took 41.1 and 40.7 s without that limit and 46.1 s with it; at 300 Mbit/s, 116.0 and 112.9 s,
+  without an eviction. It stays: large segments [delayed small messages by 10 s](failover-stall.md) on a limited link, three of them for each connection exceed its queue, and the size is fixed when a connection opens.
 - In a profile of one such machine, the daemon's I/O thread had 10.5% of both cores, and zeroing new pages of the RAM tier 7.2%. The tunnel had 17%. No system call stood out, so none was removed.
