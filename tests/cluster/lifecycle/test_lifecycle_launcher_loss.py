@@ -108,6 +108,22 @@ def test_killed_tasks_leave_no_busy_mount_or_paused_daemon(start_store, launcher
         store.assert_nothing_left()
 
 
+def test_paused_daemon_whose_task_is_killed_last_is_not_left(start_store):
+    store = start_store(NODE_COUNT, "--launcher", "mpi")
+    with contextlib.ExitStack() as cleanup:
+        for mount in store.mounts:
+            cleanup.callback(os.close, os.open(mount, os.O_PATH))
+        other_nodes = [store.get_node(rank) for rank in range(NODE_COUNT - 1)]
+        store.pause_node(NODE_COUNT - 1)
+        signal_processes([get_parent_pid(node["supervisor_pid"]) for node in other_nodes],
+                         signal.SIGKILL)
+        wait_until(lambda: all(node["pid"] not in find_processes(store.directory)
+                               for node in other_nodes))
+        signal_processes(find_named_processes(store, ["mayfly-task"]), signal.SIGKILL)
+        # Its supervisor polls it for 80 s, since it may hold the plan of a stage-out.
+        store.assert_nothing_left(timeout_seconds=180)
+
+
 def test_daemons_stage_out_before_slurm_notices_the_death(store, tmp_path):
     with SlurmCluster(NODE_COUNT) as slurm:
         slurm.run_client("salloc", "--no-shell", "--no-kill", f"--nodes={NODE_COUNT}")

@@ -380,7 +380,7 @@ def find_session_socket():
 
 def close_session_socket():
     """Closes it as a program with direct system calls would, once a request waits for its reply."""
-    state = ctypes.c_uint32.from_address(get_region_address("mayfly-session") + FIRST_SLOT_OFFSET)
+    state = ctypes.c_uint8.from_address(get_region_address("mayfly-session") + FIRST_SLOT_OFFSET)
     descriptor = find_session_socket()
 
     def close_socket():
@@ -393,7 +393,7 @@ def close_session_socket():
 def submit_last_request_again():
     """Stands for a request that has been queued since the last call."""
     address = get_region_address("mayfly-session")
-    state = ctypes.c_uint32.from_address(address + FIRST_SLOT_OFFSET)
+    state = ctypes.c_uint8.from_address(address + FIRST_SLOT_OFFSET)
     state.value = SUBMITTED_STATE
     ctypes.c_uint32.from_address(address).value = 1
     os.write(find_session_socket(), b"\0")

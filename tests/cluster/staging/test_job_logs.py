@@ -10,8 +10,8 @@ from support.system import BIN_DIRECTORY
 
 MAYFLY = BIN_DIRECTORY / "mayfly"
 WRITE_RESULTS = 'cd "$MAYFLY_ROOT"; mkdir -p r; echo result | tee r/job.log > r/table'
-# A program of a pipeline opens its file at any time, so the job waits for that.
-WAIT_FOR_LOG = 'until [ -e "$LOG" ]; do sleep 0.01; done'
+# A program of a pipeline sets up its descriptors at any time, so a line must have passed them all.
+WAIT_FOR_LOG = 'echo start; until [ -s "$LOG" ]; do sleep 0.01; done'
 
 
 @pytest.fixture

@@ -175,33 +175,30 @@ TEST(OrphansTest, FileThatASoleSurvivorOpenedOutlastsAnUnlinkThatWasInFlight) {
   }
 }
 
+/// Returns the error code of a sole survivor's open of an orphan that only its peer has open.
+int open_orphan_of_peer(bool has_pending_open) {
+  TestCluster cluster({.node_count = 2});
+  const TestFile file = cluster.add_file("data", kOtherShard);
+  cluster.get_client(kSpare).open_file(file.id).get();
+  cluster.observer.unlink_file(file.name).get();
+  cluster.pause_node(kSpare);
+  cluster.run_for(3s);
+  if (has_pending_open) {
+    const auto pending_open = cluster.observer.open_file(file.id, kWritable);
+    cluster.run_briefly();
+    EXPECT_FALSE(pending_open.is_ready());
+  }
+  return cluster.observer.with_process(10).open_file(file.id).get_code();
+}
+
 TEST(OrphansTest, SoleSurvivorOpensNoOrphanThatOnlyItsPeerHasOpen) {
-  const auto open_orphan = [] {
-    TestCluster cluster({.node_count = 2});
-    const TestFile file = cluster.add_file("data", kOtherShard);
-    cluster.get_client(kSpare).open_file(file.id).get();
-    cluster.observer.unlink_file(file.name).get();
-    cluster.pause_node(kSpare);
-    cluster.run_for(3s);
-    return cluster.observer.with_process(10).open_file(file.id).get_code();
-  };
+  const auto open_orphan = [] { return open_orphan_of_peer(/*has_pending_open=*/false); };
   EXPECT_EQ(open_orphan(), ESTALE);
   EXPECT_EQ(run_with_bug("survivor_opens_orphan", open_orphan), 0);
 }
 
 TEST(OrphansTest, PendingOpenLetsNoSoleSurvivorOpenAnOrphan) {
-  const auto open_orphan = [] {
-    TestCluster cluster({.node_count = 2});
-    const TestFile file = cluster.add_file("data", kOtherShard);
-    cluster.get_client(kSpare).open_file(file.id).get();
-    cluster.observer.unlink_file(file.name).get();
-    cluster.pause_node(kSpare);
-    cluster.run_for(3s);
-    const auto pending_open = cluster.observer.open_file(file.id, kWritable);
-    cluster.run_briefly();
-    EXPECT_FALSE(pending_open.is_ready());
-    return cluster.observer.with_process(10).open_file(file.id).get_code();
-  };
+  const auto open_orphan = [] { return open_orphan_of_peer(/*has_pending_open=*/true); };
   EXPECT_EQ(open_orphan(), ESTALE);
   EXPECT_EQ(run_with_bug("pending_open_counts_as_use", open_orphan), 0);
 }

@@ -192,10 +192,14 @@ TEST_F(FlowControlTest, ReportsTheProgressOfAnIncompleteReplyOnce) {
   ASSERT_TRUE(peer.run_handshake(Handshake(cluster.secret)));
   EXPECT_FALSE(take_progress());
   const std::string reply = serialize_frame(make_bulk_frame(1, 1));
-  peer.send_all(reply.substr(0, 1000));
-  EXPECT_TRUE(wait_until(take_progress));
-  EXPECT_FALSE(take_progress());
-  peer.send_all(reply.substr(1000));
+  constexpr size_t kPieceBytes = 1000;  // Less than a TCP segment, so that one read takes it all.
+  size_t offset = 0;
+  for (; offset + kPieceBytes < reply.size(); offset += kPieceBytes) {
+    peer.send_all(reply.substr(offset, kPieceBytes));
+    ASSERT_TRUE(wait_until(take_progress));
+    EXPECT_FALSE(take_progress());
+  }
+  peer.send_all(reply.substr(offset));
   client->take_delivery();
   EXPECT_FALSE(take_progress());
 }

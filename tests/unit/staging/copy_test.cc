@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/condition.h"
+#include "base/planted_bug.h"
 #include "staging/archive/temporary_name.h"
 #include "staging/staging_cluster.h"
 #include "staging/transfer/paths.h"
@@ -76,7 +77,16 @@ TEST_F(StageInTest, CopiesEveryKindOfEntry) {
   EXPECT_TRUE(compare_report(get_input()));
 }
 
-TEST_F(StageInTest, PrimaryOpensSmallFileOnceAndAllNodesShareLargeFile) {
+/// The parameter says whether idle nodes may take over work.
+class StageInPlacementTest : public StageInTest, public testing::WithParamInterface<bool> {
+ protected:
+  StageInPlacementTest() { planted_bug = GetParam() ? "" : "takeover_finds_no_node"; }
+  ~StageInPlacementTest() override { planted_bug = {}; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Takeover, StageInPlacementTest, testing::Bool());
+
+TEST_P(StageInPlacementTest, PrimaryOpensSmallFileOnceAndAllNodesShareLargeFile) {
   Tree tree;
   for (int index = 0; index < 1500; ++index) tree[std::to_string(index)] = make_random_file(10);
   get_archive().add_tree("/input", tree);
@@ -96,7 +106,7 @@ TEST_F(StageInTest, PrimaryOpensSmallFileOnceAndAllNodesShareLargeFile) {
     moved_count += opening_nodes["/input/" + name].front() != primary ? 1 : 0;
   }
   // Idle nodes may take over the last batches.
-  EXPECT_LE(moved_count, tree.size() / 10);
+  EXPECT_LE(moved_count, GetParam() ? tree.size() / 10 : 0);
   EXPECT_THAT(opening_nodes["/input/large"], testing::IsSupersetOf(get_nodes().get_live_nodes()));
 }
 

@@ -1,6 +1,8 @@
 // Idle nodes take over the work of a node whose archive calls are slow or hang.
 
-#include <gtest/gtest.h>
+#include <filesystem>
+
+#include <gmock/gmock.h>
 
 #include "staging/marker_cluster.h"
 #include "staging/seeded_fault.h"
@@ -128,7 +130,7 @@ TEST_P(SeededTakeoverTest, StageInIsRightIfCallsReturnDuringTheirTakeoverAndANod
 TEST_P(SeededTakeoverTest, StageOutIsRightIfWorkMovesAndANodeFails) {
   ASSERT_TRUE(check_success(stage_in()));
   // The simulated archive lacks the `ChangeFence`, which refuses to create these temporary files.
-  std::set<std::string> unfenced_paths;
+  std::set<std::filesystem::path> unfenced_paths;
   SeededFault fault(*this, GetParam());
   fault.schedule_fault([&](const Operation& operation) {
     if ((operation.name == "creat" || operation.name == "symlink") &&
@@ -140,9 +142,18 @@ TEST_P(SeededTakeoverTest, StageOutIsRightIfWorkMovesAndANodeFails) {
   ASSERT_TRUE(check_success(stage_out())) << get_files().read_log();
   EXPECT_TRUE(compare_report(get_input()));
   Tree output = get_output();
-  std::erase_if(output,
-                [&](const auto& item) { return unfenced_paths.contains("/output/" + item.first); });
-  EXPECT_TRUE(compare_trees(clear_directory_mtimes(output), clear_directory_mtimes(get_input())));
+  Tree expected = get_input();
+  auto unsynced_paths = get_archive().get_unsynced_paths();
+  for (const std::filesystem::path& path : unfenced_paths) {
+    const auto name = path.lexically_relative("/output");
+    output.erase(name);
+    if (const auto parent = expected.find(name.parent_path()); parent != expected.end())
+      parent->second.attributes.mtime_ns = output[parent->first].attributes.mtime_ns;
+    std::erase(unsynced_paths, path.string());
+    std::erase(unsynced_paths, path.parent_path().string());
+  }
+  EXPECT_TRUE(compare_trees(output, expected));
+  EXPECT_THAT(unsynced_paths, testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededTakeoverTest, testing::Range<uint64_t>(0, get_seed_count()));
