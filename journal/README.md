@@ -940,6 +940,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Eighth review of changed tests](changed-tests-eighth-review.md)
 - [Fifth review of changed tests](changed-tests-fifth-review.md)
 - [Fourth review of changed tests](changed-tests-fourth-review.md)
+- [Ninth review of changed tests](changed-tests-ninth-review.md)
 - [A review of changed tests](changed-tests-review.md)
 - [Second review of changed tests](changed-tests-second-review.md)
 - [Seventh review of changed tests](changed-tests-seventh-review.md)
