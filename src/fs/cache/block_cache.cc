@@ -2,6 +2,9 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <cstring>
+
 #include "base/commit_reserve.h"
 #include "base/planted_bug.h"
 #include "fs/cache/relay_reads.h"
@@ -26,6 +29,12 @@ constexpr uint64_t kPopulationStepBytes = 512 * kKiB;
 constexpr uint64_t kSmallReadaheadDivisor = 4;
 
 uint64_t round_down(uint64_t offset) { return offset - offset % kBlockSize; }
+
+bool is_zero_block(const Block& block) {
+  const std::span<const std::byte> bytes = block.get_bytes();
+  return bytes[0] == std::byte{0} &&
+         std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
 
 }  // namespace
 
@@ -218,6 +227,9 @@ Task<uint64_t> BlockCache::copy_checksummed_blocks(FileRange range, uint64_t ver
   co_await RunUnlocked(
       [&] {
         end = copy_table_blocks(range, version, blocks);
+        // The table stores a hole as zeros, and the receiver reads a missing block as zeros.
+        const auto first = blocks.begin() + static_cast<ptrdiff_t>(first_index);
+        blocks.erase(std::remove_if(first, blocks.end(), is_zero_block), blocks.end());
         for (Block& block : std::span(blocks).subspan(first_index))
           block.checksum = compute_crc32c(block.buffer.get_bytes());
       },

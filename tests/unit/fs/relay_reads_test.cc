@@ -177,6 +177,27 @@ TEST(RelayReadsTest, DisjointSlabsNeedNoRelay) {
   EXPECT_EQ(cluster.run_scan().relay_request_count, 0);
 }
 
+TEST(RelayReadsTest, RelaysSendNoHoles) {
+  constexpr uint64_t kSize = 2 * kMiB + 5;
+  HotScanCluster cluster({16, 1, {0}});
+  const FileId file = cluster.observer.look_up(make_hot_name(0)).get().id;
+  const FileHandle writer = cluster.observer.open_file(file, kWritable).get();
+  std::string expected_contents(kSize, '\0');
+  for (const uint64_t offset : {kBlockSize - 1, kMiB, kSize - 1}) {
+    cluster.observer.write_file(writer, offset, "x").get();
+    expected_contents[offset] = 'x';
+  }
+  cluster.observer.close_file(writer).get();
+  const std::vector<uint64_t> sent_before = cluster.get_sent_bytes();
+  for (const NodeId node : cluster.get_live_nodes())
+    EXPECT_TRUE(cluster.get_client(node).load_file(make_hot_name(0)).get() == expected_contents);
+  EXPECT_GT(count_requests<ReadRelayedData>(cluster.take_requests()), 0);
+  const std::vector<uint64_t> sent_after = cluster.get_sent_bytes();
+  EXPECT_LT(std::reduce(sent_after.begin(), sent_after.end()) -
+                std::reduce(sent_before.begin(), sent_before.end()),
+            kSize);
+}
+
 TEST(RelayReadsTest, RarelySharedFileNeedsNoPlan) {
   HotScanCluster cluster({16, 1, {kMiB}});
   for (const uint32_t rank : {5, 6})
