@@ -412,6 +412,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A daemon retried a reaped process's write after a partition](bugs/client-reaped-write-retried.md)
 - [An `fcntl` lock from before `exec` was dropped although the process closed nothing](bugs/client-record-lock-lost-after-exec.md)
 - [An `fcntl` lock vanished when another thread used its own descriptor of the file](bugs/client-record-lock-lost-between-threads.md)
+- [Large reads of stopped or page-faulting processes stalled all I/O of their node](bugs/client-remainders-stall-node.md)
 - [Several preloaded processes on different nodes succeeded with the same `rename`](bugs/client-rename-has-two-winners.md)
 - [An `ftruncate` without any write cleared a killed writer's mark](bugs/client-resize-clears-dead-writer.md)
 - [A restarted node's next writer silently cleared the mark of its crashed predecessor](bugs/client-restarted-node-clears-lost-writer.md)
@@ -510,6 +511,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The delay of a repeatedly evicted node's rejoin can outlast the grace period of its locks](bugs/core-rejoin-backoff-revokes-lock.md)
 - [A node with thousands of open, unlinked files is evicted again at every rejoin](bugs/core-rejoin-with-many-orphans-repeats-eviction.md)
 - [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
+- [Relays sent the holes of a sparse file as zeros](bugs/core-relay-sends-holes.md)
 - [A rename to a new name could overwrite an entry that was created during its decision](bugs/core-rename-overwrites-concurrent-create.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
 - [A replaced daemon that returns gets its successor evicted again and again](bugs/core-replaced-daemon-evicts-successor.md)

@@ -89,9 +89,9 @@ Status Server::start_session(IoThread& thread, FileDescriptor socket) {
                            ClientAccess::kReadWrite));
   const int descriptor = socket.get();
   ASSIGN_OR_RETURN(auto polled, PolledDescriptor::create(thread, std::move(socket)));
-  const auto session =
-      std::make_shared<Session>(executor_, context_, mirror_, std::move(reservation),
-                                std::move(memory.mapping), std::move(polled));
+  const auto session = std::make_shared<Session>(executor_, context_, mirror_,
+                                                 remainder_suspension_, std::move(reservation),
+                                                 std::move(memory.mapping), std::move(polled));
   session->start_serving();
   std::vector<int> descriptors = {memory.descriptor.get(), mirror_memory_.descriptor.get(),
                                   context_.block_region};

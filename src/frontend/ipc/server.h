@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "frontend/ipc/context.h"
+#include "frontend/ipc/loan_table.h"
 #include "frontend/ipc/mirror_writer.h"
 #include "frontend/ipc/session_budget.h"
 #include "frontend/ipc/shared_memory.h"
@@ -36,6 +37,7 @@ class Server {
   const Context context_;
   const SharedMemory mirror_memory_;
   MirrorWriter mirror_;
+  RemainderSuspension remainder_suspension_;
   SessionBudget budget_;
   Acceptor acceptor_;
   size_t accepted_count_ = 0;

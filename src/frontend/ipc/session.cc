@@ -10,11 +10,6 @@
 namespace mayfly::ipc {
 namespace {
 
-/// A stopped client keeps its loans, but not for long the credit that other reads and writes need.
-constexpr Duration kLoanCreditTimeout = 100ms;
-/// A remainder ends with its credit, so this must outlast the client's wait for a busy processor.
-constexpr Duration kRemainderTimeout = 1s;
-
 /// Returns 0 for a process outside this PID namespace.
 pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
 
@@ -28,8 +23,8 @@ Request copy_request(const Slot& slot) {
 }  // namespace
 
 Session::Session(Executor& executor, const Context& context, MirrorWriter& mirror,
-                 SessionBudget::Reservation reservation, Mapping region,
-                 std::unique_ptr<PolledDescriptor> socket)
+                 RemainderSuspension& suspension, SessionBudget::Reservation reservation,
+                 Mapping region, std::unique_ptr<PolledDescriptor> socket)
     : executor_(executor),
       context_(context),
       mirror_(mirror),
@@ -37,7 +32,8 @@ Session::Session(Executor& executor, const Context& context, MirrorWriter& mirro
       region_(std::move(region)),
       header_(*reinterpret_cast<SessionHeader*>(region_.get_bytes().data())),
       socket_(std::move(socket)),
-      process_{get_peer_process_id(socket_->get()), ::getsid} {}
+      process_{get_peer_process_id(socket_->get()), ::getsid},
+      loans_(executor, suspension) {}
 
 void Session::start_serving() {
   header_.shared_page_bytes = static_cast<uint32_t>(context_.shared_page_bytes);
@@ -74,7 +70,7 @@ bool Session::poll_events() {
   // A slot is returned before it is submitted again, so the masks are read in the opposite order.
   const SlotMask slots = header_.submitted_slots.exchange(0);
   executor_.post([this, slots, returned_slots = header_.returned_slots.exchange(0)] {
-    end_loans(returned_slots);
+    loans_.end_loans(returned_slots);
     start_requests(slots);
   });
   return true;
@@ -111,30 +107,6 @@ std::shared_ptr<ChainedWrite> Session::link_request(const Request& request, size
   return links_[index] = link;
 }
 
-void Session::end_loans(SlotMask slots) {
-  for (; slots != 0; slots &= slots - 1) loans_[std::countr_zero(slots)] = {};
-}
-
-void Session::add_loan(size_t index, ReadLoan loan) {
-  loan.expiry = executor_.get_time() + (loan.remainder ? kRemainderTimeout : Duration());
-  loans_[index] = std::move(loan);
-  if (!credit_timer_) start_credit_timer();
-}
-
-void Session::start_credit_timer() {
-  credit_timer_ = executor_.start_timer(executor_.get_time() + kLoanCreditTimeout, [this] {
-    credit_timer_.reset();
-    for (ReadLoan& loan : loans_) {
-      if (loan.expiry <= executor_.get_time()) {
-        loan.remainder.reset();
-        loan.credit = {};
-      } else if (!credit_timer_) {
-        start_credit_timer();
-      }
-    }
-  });
-}
-
 // A client that finds the lease expired sends a request, so renewals need no notification.
 void Session::publish_lease() {
   const Membership& membership = context_.membership;
@@ -146,15 +118,15 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
   const Request request = copy_request(slot);
   const std::shared_ptr<ChainedWrite> link = link_request(request, index);
-  ReadLoan loan = std::exchange(loans_[index], {});
+  ReadLoan loan = loans_.take_loan(index);
   if (request.operation != Operation::kRead || request.is_chained == 0 || !loan.remainder)
     loan = {};
-  const Reply reply =
+  Reply reply =
       co_await handle_request(context_, request, buffer.subspan(buffer.size() / kSlotCount * index),
                               link.get(), &loan)
           .bind_process(process_);
   if (link) link->finish(/*is_stored=*/false);
-  if (reply.is_lent || reply.is_partial) add_loan(index, std::move(loan));
+  reply = loans_.add_loan(index, std::move(loan), reply);
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();
@@ -171,9 +143,8 @@ Task<> Session::end_session(std::shared_ptr<Session> self) {
   context_.prefetcher.remove_log(process_.id, header_.access_log);
   co_await context_.kernel_files.remove_mapped_files(process_.id, header_.mapped_files);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
-  if (credit_timer_) executor_.cancel_timer(*credit_timer_);
   header_.has_ended = 1;  // A client that has closed its socket may still be copying.
-  end_loans(~SlotMask{0});
+  loans_.close_table();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/condition.h"
+#include "frontend/ipc/loan_table.h"
 #include "frontend/ipc/mapping.h"
 #include "frontend/ipc/mirror_writer.h"
 #include "frontend/ipc/request_handler.h"
@@ -21,7 +22,7 @@ namespace mayfly::ipc {
 class Session final : public PolledSource, public std::enable_shared_from_this<Session> {
  public:
   Session(Executor& executor, const Context& context, MirrorWriter& mirror,
-          SessionBudget::Reservation reservation, Mapping region,
+          RemainderSuspension& suspension, SessionBudget::Reservation reservation, Mapping region,
           std::unique_ptr<PolledDescriptor> socket);
 
   /// Call it on the I/O thread of the socket, before the client gets the region.
@@ -33,9 +34,6 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   void end_polling() override;
   void start_requests(SlotMask slots);
   std::shared_ptr<ChainedWrite> link_request(const Request& request, size_t index);
-  void end_loans(SlotMask slots);
-  void add_loan(size_t index, ReadLoan loan);
-  void start_credit_timer();
   void publish_lease();
   Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
   Task<> end_session(std::shared_ptr<Session> self);
@@ -54,8 +52,7 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   SlotMask busy_slots_ = 0;
   uint32_t last_serial_ = 0;
   std::array<std::shared_ptr<ChainedWrite>, kSlotCount> links_;  ///< Of each slot's last request.
-  std::array<ReadLoan, kSlotCount> loans_;
-  std::optional<TimerId> credit_timer_;
+  LoanTable loans_;
   Condition slot_finished_;
 };
 
