@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kRetryInterval = 100ms;
 
 struct HedgedRead {
-  Transfer first;  ///< Its condition is also notified at the end of each task.
-  Transfer duplicate;
+  MonitoredTransfer first;  ///< Its condition is also notified at the end of each task.
+  MonitoredTransfer duplicate;
   std::optional<Result<BlockList>> result;
   uint32_t running_count = 0;
   uint64_t reserved_bytes = 0;
@@ -20,8 +20,8 @@ struct HedgedRead {
   bool is_complete() const { return running_count == 0 || (result && *result); }
 };
 
-Task<> run_transfer(TransferMonitor& monitor, std::shared_ptr<HedgedRead> state, Transfer& transfer,
-                    ReadTask read) {
+Task<> run_transfer(TransferMonitor& monitor, std::shared_ptr<HedgedRead> state,
+                    MonitoredTransfer& transfer, ReadTask read) {
   ++state->running_count;
   monitor.begin_transfer(transfer);
   Result<BlockList> blocks = co_await read;

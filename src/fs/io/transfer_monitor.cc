@@ -31,7 +31,7 @@ Duration TransferMonitor::History::estimate_latency(uint64_t byte_count) const {
   return latencies[kSampleCount / 2];
 }
 
-void TransferMonitor::begin_transfer(Transfer& transfer) {
+void TransferMonitor::begin_transfer(MonitoredTransfer& transfer) {
   transfer.start_time = context_.executor.get_time();
   transfer.tick_count = tick_count_;
   transfer.sample_count = get_history(transfer).sample_count;
@@ -40,7 +40,7 @@ void TransferMonitor::begin_transfer(Transfer& transfer) {
   if (!std::exchange(is_ticking_, true)) context_.executor.spawn(run_ticks());
 }
 
-void TransferMonitor::end_transfer(Transfer& transfer, bool has_succeeded) {
+void TransferMonitor::end_transfer(MonitoredTransfer& transfer, bool has_succeeded) {
   transfer.unlink();
   (transfer.is_late ? late_bytes_ : timely_bytes_) -= transfer.byte_count;
   if (transfer.is_late && --late_counts_.at(transfer.peer) == 0) late_counts_.erase(transfer.peer);
@@ -53,7 +53,7 @@ void TransferMonitor::end_transfer(Transfer& transfer, bool has_succeeded) {
     add_duplicate_budget(transfer.byte_count / kDuplicateDivisor);
 }
 
-bool TransferMonitor::try_reserve_duplicate(const Transfer& read) {
+bool TransferMonitor::try_reserve_duplicate(const MonitoredTransfer& read) {
   // While other transfers keep the link busy, a duplicate delays them by as much as it gains.
   const Duration age = context_.executor.get_time() - read.start_time;
   if (late_bytes_ < timely_bytes_ && age < kLateLatencyFactor * read.late_age) return false;
@@ -81,7 +81,7 @@ void TransferMonitor::find_late_transfers() {
   absl::btree_map<NodeId, uint64_t> reports;
   auto next = timely_transfers_.begin();
   for (size_t count = 0; count < kMaxChecksPerTick && next != timely_transfers_.end(); ++count) {
-    Transfer& transfer = *next++;
+    MonitoredTransfer& transfer = *next++;
     const uint64_t age_ticks = tick_count_ - transfer.tick_count;
     if (age_ticks < kMinLateTicks) break;
     const History& history = get_history(transfer);

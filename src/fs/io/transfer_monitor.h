@@ -9,7 +9,7 @@ namespace mayfly {
 enum class TransferDirection : uint8_t { kRead, kWrite };
 
 /// A read or write of file data that waits for one other node.
-struct Transfer : ListHook {
+struct MonitoredTransfer : ListHook {
   NodeId peer;
   TransferDirection direction = TransferDirection::kRead;
   uint64_t byte_count = 0;
@@ -40,8 +40,8 @@ class TransferMonitor {
   explicit TransferMonitor(const NodeContext& context) : context_(context) {}
 
   /// `transfer` must have its peer, direction and byte count, and stay in place until its end.
-  void begin_transfer(Transfer& transfer);
-  void end_transfer(Transfer& transfer, bool has_succeeded);
+  void begin_transfer(MonitoredTransfer& transfer);
+  void end_transfer(MonitoredTransfer& transfer, bool has_succeeded);
 
   PeerState get_peer_state(NodeId peer) const {
     const auto late = late_counts_.find(peer);
@@ -52,7 +52,7 @@ class TransferMonitor {
 
   /// Returns whether the late `read` may be duplicated now, and takes its size from a budget. That
   /// holds at most `MemoryBudget::client_bytes`, and grows by a small part of each completed read.
-  bool try_reserve_duplicate(const Transfer& read);
+  bool try_reserve_duplicate(const MonitoredTransfer& read);
   /// Returns budget, as for a duplicate that has transferred no data.
   void add_duplicate_budget(uint64_t byte_count);
 
@@ -73,7 +73,7 @@ class TransferMonitor {
     Duration estimate_latency(uint64_t byte_count) const;
   };
 
-  History& get_history(const Transfer& transfer) {
+  History& get_history(const MonitoredTransfer& transfer) {
     return histories_[static_cast<size_t>(transfer.direction)];
   }
   Task<> run_ticks();
@@ -81,7 +81,7 @@ class TransferMonitor {
 
   const NodeContext& context_;
   SlowNodes slow_nodes_{context_};
-  IntrusiveList<Transfer> timely_transfers_;  ///< Oldest first.
+  IntrusiveList<MonitoredTransfer> timely_transfers_;  ///< Oldest first.
   absl::flat_hash_map<NodeId, uint32_t> late_counts_;
   std::array<History, 2> histories_;
   uint64_t timely_bytes_ = 0;

@@ -47,7 +47,7 @@ Task<Result<WriteData::Reply>> call_and_monitor(Client& client, ChunkPiece piece
   const ShardAssignment& assignment = client.node.get_view().get_assignment(piece.shard);
   if (assignment.primary.node != client.node.get_self())
     co_return co_await client.shards.call(piece.shard, request, scope);
-  Transfer transfer;
+  MonitoredTransfer transfer;
   transfer.peer = assignment.backup.node;
   transfer.direction = TransferDirection::kWrite;
   transfer.byte_count = piece.end - piece.begin;
