@@ -1,6 +1,6 @@
 # Ninth review of changed tests
 
-A model that wrote none of the changes read every changed or new test from cd47aa63 to 6c52fef8. `tools/` only gained a
+A model that wrote none of the changes read every changed or new test from cd47aa63 to 1421690f. `tools/` only gained a
 function. Every verdict is model-labelled, and one that names no run comes from reading.
 [The eighth review](changed-tests-eighth-review.md) covers earlier changes.
 
@@ -36,12 +36,16 @@ chunks, and no bound would tell batching from its absence. The cause was not exa
 
 ## New tests
 
-Reading found none that cannot fail. Most run in simulated time, and most of those have a planted bug. Two had a race, which no run showed:
+Reading found none that cannot fail. Most run in simulated time, and most of those have a planted bug. Three had a race, which no run showed:
 
 | Test | Race | Repair |
 |---|---|---|
 | `test_stage_out_in_place_keeps_an_indirect_log` | The log could exist before the middle program of the pipeline had its descriptors | The job starts once a line has reached the log |
 | `ReportsTheProgressOfAnIncompleteReplyOnce` | The reply's remainder exceeded a segment, and a frame is delivered before the flag is cleared | Pieces of 1,000 bytes, each with its own assertions |
+| The new assertion of `test_readers_outnumber_the_shared_pages` | Since 1421690f, a client that stalls for 1 s sends such reads to the mount for 5 s | One of up to four new stores must meet it. At cd47aa63, eight of eight stores read 26 to 45 MiB through the kernel |
 
 Four new tests of the transport with real sockets passed 720 runs each at a load of 100 to 170, a third with each sanitizer.
 `test_job_logs.py` and `test_killed_mappers.py` passed eight runs.
+
+With descendants of the test run stopped at random for 1.5 s, those two files (three of the mappers' five cases) passed, and
+`test_slow_connection_does_not_shorten_the_lease` passed 12 runs. It timed out twice when its processes were stopped almost without a break.
