@@ -16,7 +16,8 @@ together read nearly all of each file, at offsets that change with its size. So 
 | Cycles | Timeouts; an order | The primary numbers the requests, and one waits only for a fetch with a lower number. A relay takes its reply's memory after that wait |
 | The cost for disjoint slabs | | A small read's request for a plan brings the data. A large one pays one more round trip. Only a repeated reader copies blocks to its cache |
 
-Blocks from a relay's table get a new checksum there, so a bit that flips in that memory reaches other nodes too.
+At first a relay computed a new checksum for each block of its table, so a bit that flipped in that memory would have reached other nodes. Now the table keeps the writer's
+checksum, or computes one at the insertion if the block has several buffers or a hole. A reader that finds a mismatch uses its next source. The relay's own processes still read its table unverified.
 
 ## Results
 

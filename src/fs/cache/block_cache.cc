@@ -30,10 +30,12 @@ constexpr uint64_t kSmallReadaheadDivisor = 4;
 
 uint64_t round_down(uint64_t offset) { return offset - offset % kBlockSize; }
 
+/// Is false for a block that has become zeros by corruption.
 bool is_zero_block(const Block& block) {
   const std::span<const std::byte> bytes = block.get_bytes();
   return bytes[0] == std::byte{0} &&
-         std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+         std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0 &&
+         compute_crc32c(bytes) == block.checksum;
 }
 
 }  // namespace
@@ -44,6 +46,7 @@ uint64_t BlockCache::Reader::round_up(uint64_t offset) const {
 
 BlockCache::BlockCache(std::span<std::byte> region, uint64_t readahead_bytes)
     : table_(region),
+      checksums_(table_.get_capacity()),
       history_(table_.get_capacity()),
       readahead_pool_(readahead_bytes),
       max_drop_allowance_(std::max(readahead_bytes, kMinDropAllowance)),
@@ -86,11 +89,7 @@ void BlockCache::insert_first_blocks(const Attributes& file, uint64_t end,
     return;
   for (uint64_t offset = 0; offset < end; offset += kBlockSize) {
     ++inserted_block_count_;
-    table_.insert_block({file.id, file.version, offset / kBlockSize}, make_use(true),
-                        [&](std::span<std::byte> bytes) {
-                          copy_blocks(slice_blocks(contents, offset, offset + kBlockSize), offset,
-                                      bytes.first(std::min(kBlockSize, end - offset)));
-                        });
+    insert_block(file, offset, contents, make_use(true));
   }
 }
 
@@ -194,17 +193,30 @@ Task<> BlockCache::insert_ranges(const Attributes& file, std::span<const Fetched
   co_await RunUnlocked(
       [&] {
         for (const auto& [range, blocks] : ranges) {
-          for (uint64_t offset = range.begin; offset < range.end; offset += kBlockSize) {
-            const uint64_t end = std::min(offset + kBlockSize, file.size);
-            const auto copy_block = [&](std::span<std::byte> bytes) {
-              copy_blocks(slice_blocks(blocks, offset, end), offset, bytes.first(end - offset));
-            };
-            table_.insert_block({file.id, file.version, offset / kBlockSize}, use, copy_block);
-          }
+          for (uint64_t offset = range.begin; offset < range.end; offset += kBlockSize)
+            insert_block(file, offset, blocks, use);
         }
       },
       byte_count >= kMinBulkBytes);
   --insertion_count_;
+}
+
+void BlockCache::insert_block(const Attributes& file, uint64_t offset, const BlockList& blocks,
+                              BlockUse use) {
+  const auto fill_block = [&](std::span<std::byte> bytes) {
+    bytes = bytes.first(std::min(kBlockSize, file.size - offset));
+    const BlockList parts = slice_blocks(blocks, offset, offset + bytes.size());
+    copy_blocks(parts, offset, bytes);
+    const bool is_whole_buffer = parts.size() == 1 && parts[0].length == bytes.size() &&
+                                 parts[0].buffer.get_bytes().size() == bytes.size();
+    checksums_[get_block_index(bytes.data())] =
+        is_whole_buffer ? parts[0].checksum : compute_crc32c(bytes);
+  };
+  table_.insert_block({file.id, file.version, offset / kBlockSize}, use, fill_block);
+}
+
+size_t BlockCache::get_block_index(const std::byte* table_byte) const {
+  return static_cast<size_t>(table_byte - table_.get_block_memory().data()) / kBlockSize;
 }
 
 uint64_t BlockCache::copy_table_blocks(FileRange range, uint64_t version, BlockList& blocks) const {
@@ -213,8 +225,14 @@ uint64_t BlockCache::copy_table_blocks(FileRange range, uint64_t version, BlockL
     const auto length =
         static_cast<uint16_t>(std::min(round_down(offset) + kBlockSize, range.end) - offset);
     Buffer buffer = Buffer::allocate(length);
-    if (table_.copy_bytes(range.file, version, offset, buffer.get_bytes()) == 0) break;
-    blocks.push_back({.offset = offset, .length = length, .buffer = std::move(buffer)});
+    uint32_t checksum = 0;
+    const auto copy_block = [&](const std::byte* source, std::span<std::byte> output) {
+      checksum = checksums_[get_block_index(source)];
+      return BlockTable::copy_racy_bytes(source, output);
+    };
+    if (table_.copy_bytes(range.file, version, offset, buffer.get_bytes(), copy_block) == 0) break;
+    blocks.push_back(
+        {.offset = offset, .length = length, .checksum = checksum, .buffer = std::move(buffer)});
     offset += length;
   }
   return offset;
@@ -230,8 +248,6 @@ Task<uint64_t> BlockCache::copy_checksummed_blocks(FileRange range, uint64_t ver
         // The table stores a hole as zeros, and the receiver reads a missing block as zeros.
         const auto first = blocks.begin() + static_cast<ptrdiff_t>(first_index);
         blocks.erase(std::remove_if(first, blocks.end(), is_zero_block), blocks.end());
-        for (Block& block : std::span(blocks).subspan(first_index))
-          block.checksum = compute_crc32c(block.buffer.get_bytes());
       },
       range.end - range.begin >= kMinBulkBytes);
   co_return end;

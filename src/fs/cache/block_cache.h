@@ -53,7 +53,8 @@ class BlockCache {
   void set_relay_reads(RelayReads& relay_reads) { relay_reads_ = &relay_reads; }
 
   /// Appends the table's blocks of `range` of `version` for another node, up to the first missing
-  /// one. Returns the offset that it has reached.
+  /// one, with the checksums of their insertion and without blocks of zeros. `range` consists of
+  /// whole blocks. Returns the offset that it has reached.
   Task<uint64_t> copy_checksummed_blocks(FileRange range, uint64_t version, BlockList& blocks);
 
   /// Starts to fetch the missing blocks of `ranges` of a cacheable file, as far as there is memory:
@@ -124,7 +125,12 @@ class BlockCache {
   Task<> insert_ranges(const Attributes& file, std::span<const FetchedRange> ranges,
                        bool is_retained);
 
-  /// As `copy_checksummed_blocks`, without checksums. Thread-safe.
+  /// Inserts the block of `file` at `offset` from the verified `blocks`. Thread-safe.
+  void insert_block(const Attributes& file, uint64_t offset, const BlockList& blocks, BlockUse use);
+  size_t get_block_index(const std::byte* table_byte) const;
+
+  /// Appends the table's blocks of `range` up to the first missing one, and returns the offset that
+  /// it has reached. The checksum is valid only for a whole block. Thread-safe.
   uint64_t copy_table_blocks(FileRange range, uint64_t version, BlockList& blocks) const;
 
   /// These append the blocks from `begin` on, and return the offset that they have reached.
@@ -134,6 +140,8 @@ class BlockCache {
                                          uint64_t readahead, BlockList& blocks);
 
   BlockTable table_;
+  /// By `get_block_index`. The sequence lock of a block also covers its checksum.
+  std::vector<std::atomic<uint32_t>> checksums_;
   RelayReads* relay_reads_ = nullptr;
   bool is_table_suspended_ = false;
   size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.

@@ -9,6 +9,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "fs/cache/block_cache.h"
 
 namespace mayfly {
 namespace {
@@ -244,6 +245,34 @@ TEST(RelayReadsTest, LaterReaderGetsItsDataFromTheRelay) {
   const std::vector<FrameSummary> requests = cluster.take_requests();
   EXPECT_GT(count_requests<ReadRelayedData>(requests), 0);
   EXPECT_EQ(count_requests<ReadData>(requests), 0);
+}
+
+TEST(RelayReadsTest, BitFlipInTheTableFailsTheChecksumOfARelayedBlock) {
+  constexpr uint64_t kSize = 3 * kBlockSize + 5;
+  TestCluster cluster;
+  std::vector<std::byte> region(kMiB);
+  BlockCache cache(region, 0);
+  Attributes file;
+  file.id = FileId{7};
+  file.size = kSize;
+  // The first block has two buffers, and each later one has one.
+  const std::string contents = make_contents(kSize);
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(contents));
+  BlockList written_blocks = make_blocks(0, bytes.first(100));
+  append_blocks(written_blocks, make_blocks(100, bytes.subspan(100)));
+  cache.insert_first_blocks(file, kSize, written_blocks);
+  const auto count_intact_blocks = [&]() -> Task<Result<size_t>> {
+    BlockList blocks;
+    const FileRange range{file.id, 0, kSize};
+    co_await cache.copy_checksummed_blocks(range, file.version, blocks);
+    co_return static_cast<size_t>(std::ranges::count_if(
+        blocks, [](const Block& block) { return verify_blocks({&block, 1}); }));
+  };
+  EXPECT_EQ(cluster.client.start_task(count_intact_blocks()).get(), 4);
+  const std::span<std::byte> memory = BlockTable(region).get_block_memory();
+  for (size_t offset = 0; offset < memory.size(); offset += kBlockSize)
+    memory[offset] ^= std::byte{1};
+  EXPECT_EQ(cluster.client.start_task(count_intact_blocks()).get(), 0);
 }
 
 TEST(RelayReadsTest, ReadersOutlastAPausedOrCrashedRelay) {
