@@ -4,7 +4,7 @@ State: open
 
 - **Found by:** a developer (a model), as the rest of [another bug](client-killed-preloaded-mapper.md).
 - **Symptom:** The mapper has closed its descriptor, and a `stat` or the like has written its dirty pages back before
-  the kill. If another process of the node had a writable mapping of the file then, or a plain one had it open with `O_RDWR`, the half file counts as closed.
+  the kill. If another process of the node had a writable mapping of the file then or had forked with one, or a plain one had it open with `O_RDWR`, the half file counts as closed.
   So it does beside such a process if a terminated mapper still has an inherited descriptor, or has made its mapping writable with `mprotect`.
   Conversely, a terminated reader without a descriptor of its mapping can be blamed beside a busy writer.
 - **Cause:** A writeback does not tell which process has stored.

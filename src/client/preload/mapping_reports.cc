@@ -55,9 +55,20 @@ constinit std::atomic<size_t> report_limit;
 
 std::span<MappingReport> get_reports() { return std::span(reports).first(report_limit); }
 
+void report_inherited_mappings() {
+  for (const MappingReport& report : get_reports()) {
+    ipc::MappedFileTable* const table = report.end != 0 ? report.table.load() : nullptr;
+    if (table == nullptr) continue;
+    const uint64_t file = decode_inode_number(report.inode).value;
+    uint64_t earlier_file = 0;
+    if (!table->inherited_file.compare_exchange_strong(earlier_file, file) && earlier_file != file)
+      table->inherited_file = ipc::MappedFileTable::kSeveralFiles;
+  }
+}
+
 /// A child does not inherit the sessions.
 [[gnu::constructor]] void register_report_handlers() {
-  ::pthread_atfork(nullptr, nullptr, [] {
+  ::pthread_atfork(report_inherited_mappings, nullptr, [] {
     for (MappingReport& report : get_reports()) {
       if (&report < &reports[kTableCapacity]) std::construct_at(&report);
     }
@@ -71,8 +82,13 @@ PageRange make_page_range(const void* address, size_t length) {
   return {begin, (begin + length + page_mask) & ~page_mask};
 }
 
-/// `table` is null for a protected mapping.
-void add_report(PageRange range, client::InodeIdentity file, ipc::MappedFileTable* table) {
+bool has_writeback(client::InodeIdentity file, const ipc::MappedFileTable* table) {
+  return table != nullptr && table->has_writeback(decode_inode_number(file.inode));
+}
+
+/// `table` is null for a protected mapping. `had_writeback` is that of a moved mapping.
+void add_report(PageRange range, client::InodeIdentity file, ipc::MappedFileTable* table,
+                bool had_writeback = false) {
   const size_t end_index = table != nullptr ? kTableCapacity : reports.size();
   for (size_t index = table != nullptr ? 0 : kTableCapacity; index < end_index; ++index) {
     MappingReport& report = reports[index];
@@ -83,7 +99,12 @@ void add_report(PageRange range, client::InodeIdentity file, ipc::MappedFileTabl
     report.table = table;
     report.device = file.device;
     report.inode = file.inode;
-    if (table != nullptr) table->files[index] = decode_inode_number(file.inode).value;
+    if (table != nullptr) {
+      table->written_back_entries &= ~(uint64_t{1} << index);
+      if (had_writeback || has_writeback(file, table))
+        table->written_back_entries |= uint64_t{1} << index;
+      table->files[index] = decode_inode_number(file.inode).value;
+    }
     return report.set_range(range);
   }
 }
@@ -148,9 +169,10 @@ void move_mapping_reports(const void* address, size_t length, const void* new_ad
     if (begin < report.begin || begin >= report.end || !client::CallScope::is_available()) continue;
     ipc::MappedFileTable* const table = report.table;
     const client::InodeIdentity file = report.get_file();
+    const bool had_writeback = has_writeback(file, table);
     std::ignore = MappingWithdrawal(address, length);
     std::ignore = MappingWithdrawal(new_address, new_length);
-    return add_report(make_page_range(new_address, new_length), file, table);
+    return add_report(make_page_range(new_address, new_length), file, table, had_writeback);
   }
   std::ignore = MappingWithdrawal(new_address, new_length);
 }

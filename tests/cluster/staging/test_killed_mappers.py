@@ -81,6 +81,14 @@ def run_beside_killed_reader(write_file, **options):
 def write_through_mapping(descriptor):
     libc.munmap(ctypes.c_void_p(store_bytes(map_file(descriptor))), SIZE)
 
+def write_through_inherited_mapping(_):
+    address, unmapped = map_file(), os.pipe()
+    child = start_child(lambda: (os.read(unmapped[0], 1),
+                                 unmap_pages(store_bytes(address), 0, 1, 2, 3)))
+    unmap_pages(address, 0, 1, 2, 3)
+    os.write(unmapped[1], b"x")
+    os.waitpid(child, 0)
+
 PARTIAL = {
     "second_mapping": lambda: (store_bytes(map_file()), map_file(), kill_process()),
     "next_window": lambda: (address := store_bytes(map_file()), map_file(),
@@ -123,6 +131,11 @@ if sys.argv[1] == "15":  # A crash with an inherited descriptor counts as a writ
         write_through_mapping(os.dup(descriptor)), kill_process()))
     COMPLETE["reader_with_descriptor"] = lambda: run_beside_killed_reader(
         write_through_mapping, keeps_descriptor=True)
+    COMPLETE["reader_beside_inherited_mapping"] = lambda: run_beside_killed_reader(
+        write_through_inherited_mapping, keeps_descriptor=True)
+    COMPLETE["reader_after_unmapping"] = lambda: run_in_child(lambda descriptor: (
+        write_through_mapping(os.dup(descriptor)), write_back_pages(),
+        map_file(descriptor, keeps_descriptor=True), kill_process()))
 if sys.argv[2:] == ["second_mapper"]:
     PARTIAL, COMPLETE = {"beside_mapper": lambda: (map_file(), run_in_child(lambda descriptor: (
         store_bytes(map_file(descriptor)), kill_process())))}, {}

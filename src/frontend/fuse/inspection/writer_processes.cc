@@ -37,6 +37,7 @@ Task<> WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFile
     const FileId file = {entry};
     if (find_session(process, &table) == nullptr) co_return;
     if (get_handles(file).empty()) continue;
+    forget_unmapped_stores(file, process);
     const ThreadState state = co_await read_client_state(file, process);
     const ClientSession* const session = find_session(process, &table);
     if (is_killed(state) && session != nullptr && session->has_unsettled_mapping(file) &&
@@ -46,6 +47,13 @@ Task<> WriterProcesses::remove_mapped_files(pid_t process, const ipc::MappedFile
   }
   if (const ClientSession* const session = find_session(process, &table)) {
     if (session->mapper.use_count() == 1) mapper_probes_.erase(process);
+    // The mappings of its children can outlive the session.
+    if (table.inherited_file != 0) {
+      for (auto& [id, handle] : handles_) {
+        if (handle.opener == process && table.may_be_inherited(handle.file))
+          handle.has_preloaded_opener = false;
+      }
+    }
     sessions_.erase(process);
   }
 }
@@ -125,7 +133,9 @@ std::optional<pid_t> WriterProcesses::find_only_mapper(FileId file) {
     if (!handle->is_mappable || handle->opener == mapper) return false;
     const auto session = sessions_.find(handle->opener);
     if (session == sessions_.end()) return !handle->has_preloaded_opener;
-    return !session->second.mapped_files->contains(FileId{0});  // A full table may omit mappings.
+    const ipc::MappedFileTable& table = *session->second.mapped_files;
+    // A full table may omit mappings.
+    return !table.contains(FileId{0}) || table.may_be_inherited(file);
   };
   return std::ranges::any_of(get_handles(file), is_other_mapper) ? std::nullopt : mapper;
 }
@@ -143,6 +153,13 @@ void WriterProcesses::forget_storing_clients(FileId file) {
   for (const pid_t process : list_storing_clients(file)) storing_clients_.erase({file, process});
 }
 
+/// `munmap` sends no request, and a later mapping must not inherit the stores of an ended one.
+void WriterProcesses::forget_unmapped_stores(FileId file, pid_t process) {
+  const auto session = sessions_.find(process);
+  if (session != sessions_.end() && !session->second.mapped_files->has_writeback(file))
+    storing_clients_.erase({file, process});
+}
+
 Task<ThreadState> WriterProcesses::settle_mappers(FileHandle handle) {
   ThreadState worst_state = ThreadState::kUnknown;
   const Handle* const found = find_handle(handle);
@@ -152,6 +169,7 @@ Task<ThreadState> WriterProcesses::settle_mappers(FileHandle handle) {
   const auto is_sibling = [&](const Handle* other) {
     return other != found && other->is_mappable && other->opener == opener;
   };
+  for (const pid_t process : list_storing_clients(file)) forget_unmapped_stores(file, process);
   const bool settles_opener = std::ranges::none_of(get_handles(file), is_sibling) &&
                               !storing_clients_.contains({file, opener});
   for (const pid_t process : list_storing_clients(file)) {
@@ -247,8 +265,10 @@ void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
     if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
   }
   if (const std::optional<pid_t> process = find_only_mapper(file)) {
+    ClientSession& session = sessions_.at(*process);
     storing_clients_.emplace(file, *process);
-    sessions_.at(*process).add_unsettled_file(file);
+    session.mapped_files->written_back_entries |= session.mapped_files->find_entries(file);
+    session.add_unsettled_file(file);
   }
 }
 
@@ -268,6 +288,7 @@ void WriterProcesses::record_sync(FileId file) {
 auto WriterProcesses::record_flush(Handle& handle, pid_t process, ThreadState state) -> Flush {
   const auto writer = handle.writers.find(process);
   handle.has_opener_closed |= process == handle.opener;
+  forget_unmapped_stores(handle.file, process);
   // Any holder may have stored into a mapping. But pools terminate their idle workers.
   bool is_writer = handle.has_unsynced_writeback && state == ThreadState::kCrashed;
   is_writer |= is_killed(state) && storing_clients_.contains({handle.file, process}) &&

@@ -129,6 +129,7 @@ class WriterProcesses {
   std::optional<pid_t> find_only_mapper(FileId file);
   std::vector<pid_t> list_storing_clients(FileId file) const;
   void forget_storing_clients(FileId file);
+  void forget_unmapped_stores(FileId file, pid_t process);
   void record_client_flush(FileId file, pid_t process, ThreadState state);
   ClientSession* find_session(pid_t process, const ipc::MappedFileTable* table);
   Task<ThreadState> read_client_state(FileId file, pid_t process);

@@ -17,13 +17,35 @@ namespace mayfly::ipc {
 /// memory is an empty table.
 struct MappedFileTable {
   static constexpr size_t kCapacity = 48;
+  static constexpr uint64_t kSeveralFiles = UINT64_MAX;
 
   bool contains(FileId file) const {
     return std::ranges::any_of(files, [file](const auto& entry) { return entry == file.value; });
   }
 
+  /// Returns one bit for each entry of `file`.
+  uint64_t find_entries(FileId file) const {
+    uint64_t entries = 0;
+    for (size_t index = 0; index < kCapacity; ++index) {
+      if (files[index] == file.value) entries |= uint64_t{1} << index;
+    }
+    return entries;
+  }
+
+  /// Returns whether `file` has been mapped without a gap since a writeback of the client's stores.
+  bool has_writeback(FileId file) const { return (written_back_entries & find_entries(file)) != 0; }
+
+  /// Returns whether a child of `fork` may have inherited a mapping of `file`, which no table
+  /// lists.
+  bool may_be_inherited(FileId file) const {
+    return inherited_file == file.value || inherited_file == kSeveralFiles;
+  }
+
   std::array<std::atomic<uint64_t>, kCapacity> files;
-  std::atomic<uint8_t> is_ending;  ///< The client exits, or calls `execve`.
+  /// The daemon sets the bits. The client gives a new entry the bit of its file's other entries.
+  mutable std::atomic<uint64_t> written_back_entries;
+  std::atomic<uint64_t> inherited_file;  ///< The entry at any `fork`, 0 or `kSeveralFiles`.
+  std::atomic<uint8_t> is_ending;        ///< The client exits, or calls `execve`.
 };
 
 }  // namespace mayfly::ipc
