@@ -393,6 +393,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mmap` gave `ENFILE` while another thread forked](bugs/client-mmap-fails-beside-move.md)
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
 - [Changes of unrelated mounts sent a cached path to the kernel](bugs/client-mount-changes-end-fast-path.md)
+- [A terminated reader was blamed for stores through an inherited mapping](bugs/client-reader-is-blamed-for-inherited-mapping.md)
 - [A process that had waited for its connection lost the mirror for good](bugs/client-slow-connection-shortens-lease.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
 - [Without a lease, each move off the read mount waited for two timeouts](bugs/client-moves-multiply-io-timeout.md)
@@ -432,6 +433,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [In a time namespace, a process read stale data from the mirror of an evicted node](bugs/client-time-namespace-stale-read.md)
 - [An open with `O_TRUNC` beside a write through shared memory left the kernel's size at 0](bugs/client-truncating-open-leaves-kernel-size-zero.md)
 - [A preloaded append of 1 MiB from one unaligned buffer was torn](bugs/client-unaligned-append-torn.md)
+- [A terminated reader was blamed for the stores of its earlier, unmapped mapping](bugs/client-unmapped-stores-are-partial.md)
 - [After `ENOSPC`, a preloaded write could store bytes beyond the count that it returned](bugs/client-write-beyond-count.md)
 
 ### Core
@@ -887,13 +889,16 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A COMMAND that exited with 0 after `SIGTERM` gave exit code 0 and a report that did not verify](bugs/staging-signalled-job-exits-with-0.md)
 - [A slow archive took all of the job's time, and `--fallback-dir` received nothing](bugs/staging-slow-archive-skips-fallback.md)
 - [A slow `fsync` was taken for a hung archive](bugs/staging-slow-fsync-is-taken-for-hang.md)
+- [A stage-in silently left out a file that was an ancestor's output](bugs/staging-stage-in-drops-ancestor-output.md)
 - [Stage-in changed the other hard links of a file that it replaced](bugs/staging-stage-in-overwrites-hard-links.md)
 - [On NFS, a stage-in could read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
 - [A stage-in brought back files that the checkpoint had removed](bugs/staging-stage-in-restores-deleted-checkpoint-file.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
 - [A stage-in waited for a node whose archive calls hung](bugs/staging-stage-in-waits-for-hung-node.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
+- [A stage-out failed for an old copy of its log](bugs/staging-stage-out-fails-for-unchanged-log.md)
 - [A stage-out in place replaced the job's own log](bugs/staging-stage-out-replaces-job-log.md)
+- [A stage-out in place replaced a log behind a FIFO or an inherited descriptor](bugs/staging-stage-out-replaces-log-behind-fifo.md)
 - [A stage-out in place replaced a log that `tee` or the batch script wrote](bugs/staging-stage-out-replaces-piped-log.md)
 - [Stage-out changed the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 - [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)

@@ -1,5 +1,6 @@
 #include "cli/commands/log_files.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,8 +23,8 @@ std::string read_descriptor_target(pid_t process, int descriptor) {
   return std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", process, descriptor), error);
 }
 
-std::set<std::string> list_write_only_targets(pid_t process) {
-  std::set<std::string> targets;
+std::multiset<std::string> list_write_only_targets(pid_t process) {
+  std::multiset<std::string> targets;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process), error), end;
        entry != end; entry.increment(error)) {
@@ -38,7 +39,17 @@ std::set<std::string> list_write_only_targets(pid_t process) {
 
 bool is_pipe(const std::string& target) { return target.starts_with("pipe:"); }
 
-/// Adds what the programs of `sessions` write whose standard input is a pipe in `targets`,
+/// `fstat` would block on a file of a paused mount.
+std::set<std::string> list_output_fifos() {
+  std::set<std::string> fifos;
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETPIPE_SZ) > 0)
+      fifos.insert(read_descriptor_target(::getpid(), descriptor));
+  }
+  return fifos;
+}
+
+/// Adds what the programs of `sessions` write whose standard input is a pipe or FIFO in `targets`,
 /// transitively.
 void add_pipeline_outputs(std::set<std::string>& targets, const std::set<pid_t>& sessions) {
   std::multimap<std::string, pid_t> readers;
@@ -47,23 +58,37 @@ void add_pipeline_outputs(std::set<std::string>& targets, const std::set<pid_t>&
     if (sessions.contains(::getsid(process)) && read_thread_state(process) == ThreadState::kRunning)
       readers.emplace(read_descriptor_target(process, STDIN_FILENO), process);
   }
-  // The shell passes its own descriptors to every program of a pipeline.
-  const std::set<std::string> inherited_targets = list_write_only_targets(::getpid());
+  // The shell passes its own descriptors to every program of a pipeline. `cat >&3` adds one.
+  const std::multiset<std::string> inherited_targets = list_write_only_targets(::getpid());
+  const std::set<std::string> fifos = list_output_fifos();
   std::vector<std::string> pending(targets.begin(), targets.end());
   while (!pending.empty()) {
     const std::string input = std::move(pending.back());
     pending.pop_back();
-    if (!is_pipe(input)) continue;
+    // Any process may read /dev/null or the terminal.
+    if (!is_pipe(input) && !fifos.contains(input)) continue;
     for (auto [reader, end] = readers.equal_range(input); reader != end; ++reader) {
-      for (const std::string& target : list_write_only_targets(reader->second)) {
-        if (!inherited_targets.contains(target) && targets.insert(target).second)
+      const std::multiset<std::string> outputs = list_write_only_targets(reader->second);
+      for (const std::string& target : outputs) {
+        if (outputs.count(target) > inherited_targets.count(target) &&
+            targets.insert(target).second)
           pending.push_back(target);
       }
     }
   }
 }
 
+std::vector<std::string> select_paths(std::set<std::string> targets) {
+  std::erase_if(targets, [](const std::string& target) { return !target.starts_with('/'); });
+  return {targets.begin(), targets.end()};
+}
+
 }  // namespace
+
+std::vector<std::string> list_own_log_files() {
+  return select_paths({read_descriptor_target(::getpid(), STDOUT_FILENO),
+                       read_descriptor_target(::getpid(), STDERR_FILENO)});
+}
 
 std::vector<std::string> list_log_files() {
   std::set<std::string> targets;
@@ -73,9 +98,9 @@ std::vector<std::string> list_log_files() {
     targets.insert(read_descriptor_target(process, STDOUT_FILENO));
     targets.insert(read_descriptor_target(process, STDERR_FILENO));
   }
-  if (std::ranges::any_of(targets, is_pipe)) add_pipeline_outputs(targets, sessions);
-  std::erase_if(targets, [](const std::string& target) { return !target.starts_with('/'); });
-  return {targets.begin(), targets.end()};
+  if (std::ranges::any_of(targets, is_pipe) || !list_output_fifos().empty())
+    add_pipeline_outputs(targets, sessions);
+  return select_paths(std::move(targets));
 }
 
 }  // namespace mayfly

@@ -11,4 +11,7 @@ namespace mayfly {
 /// may also name devices.
 std::vector<std::string> list_log_files();
 
+/// Returns those of `list_log_files` that are the standard output or error of this process.
+std::vector<std::string> list_own_log_files();
+
 }  // namespace mayfly

@@ -156,13 +156,31 @@ std::vector<std::string> list_store_mounts(const StoreAccess& store) {
 
 // Slurm puts the job's log into the directory of submission, where it would be a changing input.
 // After a stage-out had replaced it, the job's output would go to an unlinked file.
-std::vector<std::string> list_reserved_paths(const Arguments& arguments, const StoreAccess& store) {
-  std::vector<std::string> paths = list_log_files();
+std::vector<std::string> list_reserved_paths(const Arguments& arguments, const StoreAccess& store,
+                                             std::vector<std::string> log_files) {
+  std::vector<std::string> paths = std::move(log_files);
   // Examining such a log would block on a paused node.
   for (const std::string& mount : list_store_mounts(store))
     std::erase_if(paths, [&](const std::string& path) { return is_path_within(path, mount); });
   std::ranges::copy(list_report_paths(arguments), std::back_inserter(paths));
   return paths;
+}
+
+void exclude_job_files(Transfer& stage_in, const Arguments& arguments, const StoreAccess& store,
+                       const std::vector<std::string>& other_logs, bool prints_messages) {
+  reserve_report_paths(stage_in, list_reserved_paths(arguments, store, list_own_log_files()));
+  const std::vector<std::string>& excluded_paths = stage_in.filter.excluded_paths;
+  for (const std::string& log : other_logs) {
+    const size_t earlier_count = excluded_paths.size();
+    reserve_report_paths(stage_in, {log});
+    const bool is_new = excluded_paths.size() > earlier_count &&
+                        std::ranges::count(excluded_paths, excluded_paths.back()) == 1;
+    if (prints_messages && is_new && ::access(log.c_str(), F_OK) == 0) {
+      const std::string message = fmt::format(
+          "mayfly: the stage-in leaves out {:?}, which receives the job's output\n", log);
+      std::fputs(message.c_str(), stderr);
+    }
+  }
 }
 
 Status run_staging_command(const Arguments& arguments) {
@@ -177,15 +195,19 @@ Status run_staging_command(const Arguments& arguments) {
   const DaemonConnector connector = make_daemon_connector(store);
   options.is_interrupted = [&] { return signals.is_pending(); };
   options.prepare_transfer = [&](Transfer& transfer) -> Status {
-    reserve_report_paths(transfer, list_reserved_paths(arguments, store));
     transfer.store_mounts = list_store_mounts(store);
     const std::string& directory = transfer.archive_directory;
     ASSIGN_OR_RETURN(const MountSurvey survey, survey_store_nodes(store, directory, options));
     transfer.mount = survey.mount;
     OverlappedStageIn stage_in(connector, {}, options);
     ASSIGN_OR_RETURN(const StageOutPlan plan, stage_in.query_plan());
+    if (transfer.direction == Direction::kStageIn) {
+      exclude_job_files(transfer, arguments, store, plan.reserved_paths, /*prints_messages=*/true);
+      return {};
+    }
+    reserve_report_paths(transfer, list_reserved_paths(arguments, store, list_log_files()));
     reserve_report_paths(transfer, plan.reserved_paths);
-    if (transfer.direction == Direction::kStageIn || options.is_dry_run) return {};
+    if (options.is_dry_run) return {};
     staging::add_publication_scopes(transfer, plan);
     if (survey.mount && survey.mount->existing_directory != directory) return {};  // It is new.
     staging::inherit_result_protection(transfer, plan);

@@ -37,8 +37,14 @@ Result<MountSurvey> survey_store_nodes(const StoreAccess& store,
 std::vector<std::string> list_store_mounts(const StoreAccess& store);
 
 /// Returns the absolute paths of the reports and summaries that the command of `arguments` writes,
-/// and of the job's logs outside `store`.
-std::vector<std::string> list_reserved_paths(const Arguments& arguments, const StoreAccess& store);
+/// and those of `log_files` that are outside `store`.
+std::vector<std::string> list_reserved_paths(const Arguments& arguments, const StoreAccess& store,
+                                             std::vector<std::string> log_files);
+
+/// Makes `stage_in` leave out the command's reports and its own output, and `other_logs`. These can
+/// be input too, so with `prints_messages` it names each one that exists.
+void exclude_job_files(Transfer& stage_in, const Arguments& arguments, const StoreAccess& store,
+                       const std::vector<std::string>& other_logs, bool prints_messages);
 
 /// Implements `mayfly stage-in` and `mayfly stage-out`.
 Status run_staging_command(const Arguments& arguments);

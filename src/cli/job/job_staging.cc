@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/chrono.h>
 
+#include "cli/commands/log_files.h"
 #include "cli/commands/staging_commands.h"
 #include "cli/exit_codes.h"
 #include "staging/archive/archive_wait.h"
@@ -222,7 +223,7 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
 Status JobStaging::check_paths() {
   RETURN_IF_ERROR(check_transfer_paths(store_, arguments_.transfers));
   RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
-  plan_.reserved_paths = list_reserved_paths(arguments_, store_);
+  plan_.reserved_paths = list_reserved_paths(arguments_, store_, list_log_files());
   for (Transfer& transfer : plan_.transfers) {
     ASSIGN_OR_RETURN(transfer.mount, inspect_destination(transfer.archive_directory));
     transfer.store_mounts = list_store_mounts(store_);
@@ -239,6 +240,17 @@ Status JobStaging::check_paths() {
   if (store_.get_local_nodes().empty()) return {};
   ASSIGN_OR_RETURN(policy.fallback_mount, inspect_destination(policy.fallback_directory));
   return {};
+}
+
+/// Returns the reserved paths within the directories of the job's stage-outs and its checkpoint.
+std::vector<std::string> JobStaging::list_destination_logs() const {
+  std::vector<std::string> paths = plan_.reserved_paths;
+  std::erase_if(paths, [&](const std::filesystem::path& path) {
+    return std::ranges::none_of(plan_.transfers, [&](const Transfer& transfer) {
+      return find_relative_path(path.parent_path() / ".", transfer.archive_directory).has_value();
+    });
+  });
+  return paths;
 }
 
 /// A report elsewhere may be on a local disk, and then goes to that of the node that writes it.
@@ -291,7 +303,8 @@ Status JobStaging::stage_in() {
 Result<std::vector<FileRecord>> JobStaging::list_input_files(Transfer stage_in,
                                                              const std::string& directory) const {
   const StagingClientOptions options = make_client_options();
-  reserve_report_paths(stage_in, plan_.reserved_paths);
+  exclude_job_files(stage_in, arguments_, store_, list_destination_logs(),
+                    /*prints_messages=*/false);
   ASSIGN_OR_RETURN(const MountSurvey survey,
                    survey_store_nodes(store_, stage_in.archive_directory, options));
   stage_in.mount = survey.mount;
@@ -407,7 +420,8 @@ Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   staging::assign_job_input_layouts(transfers, plan_.transfers);
   Status mount_status;
   for (Transfer& transfer : transfers) {
-    reserve_report_paths(transfer, plan_.reserved_paths);
+    exclude_job_files(transfer, arguments_, store_, list_destination_logs(),
+                      /*prints_messages=*/true);
     ASSIGN_OR_RETURN(const MountSurvey survey,
                      survey_store_nodes(store_, transfer.archive_directory, options));
     transfer.mount = survey.mount;

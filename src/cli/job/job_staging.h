@@ -62,6 +62,7 @@ class JobStaging {
   Status finish_stage_in();
 
  private:
+  std::vector<std::string> list_destination_logs() const;
   StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
   Result<std::vector<FileRecord>> list_input_files(Transfer stage_in,

@@ -6,6 +6,7 @@
 #include "staging/archive/temporary_name.h"
 #include "staging/checkpoint/control_links.h"
 #include "staging/precopy/evicted_precopies.h"
+#include "staging/stage_out/log_copies.h"
 #include "staging/transfer/data_locations.h"
 #include "staging/transfer/pending_batches.h"
 #include "staging/transfer/record_buffer.h"
@@ -188,9 +189,16 @@ class DirectoryWalk {
       co_return totals_.add_special_files(1, {&path, 1});
     }
     totals_.tree_digest += hash_name(path, entry.inode);
+    const bool is_reserved =
+        has_report() && std::ranges::count(attempt_.get_job().transfer.reserved_paths, path) != 0;
+    if (is_reserved && entry.type == EntryType::kRegular) {
+      const FileId file{entry.inode};
+      if (co_await is_stale_log_copy(context_, attempt_, file, attempt_.get_archive_path(path)))
+        co_return;
+    }
     ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
     Status name_status;
-    if (has_report() && std::ranges::count(attempt_.get_job().transfer.reserved_paths, path) != 0) {
+    if (is_reserved) {
       name_status = Error{EEXIST, std::string(kNameConflictMessage)};
     } else if (has_destination_) {
       name_status = co_await directory_->claim_name(entry.name);

@@ -30,7 +30,10 @@ def wrap_in_shell(log, script):
     f'{{ {WAIT_FOR_LOG}; "$@"; }} 2>&1 | cat | cat > "$LOG"',
     f'exec > >(tee "$LOG"); {WAIT_FOR_LOG}; "$@"',
     'exec > "$LOG"; "$@" > /dev/null; echo output',
-], ids=["tee", "pipeline", "substitution", "batch_script"])
+    f'exec 3> "$LOG"; {{ {WAIT_FOR_LOG}; "$@"; }} | cat >&3',
+    f'F=${{LOG%/*}}.fifo; mkfifo "$F"; cat < "$F" > "$LOG" &'
+    f'{{ {WAIT_FOR_LOG}; "$@"; }} > "$F"; wait',
+], ids=["tee", "pipeline", "substitution", "batch_script", "descriptor", "fifo"])
 def test_stage_out_in_place_keeps_an_indirect_log(store, log, script):
     (log.parent / "input").write_text("input\n")
     store.run_job(2, "--stage-in", log.parent, "/w", "--stage-out", "/w", log.parent, "--", "sh",
@@ -54,6 +57,52 @@ def test_input_that_the_shell_has_open_is_no_log(store, log):
                            'cat "$MAYFLY_ROOT/w/job.log"', command_prefix=wrap_in_shell(
                                log, 'exec 3> "$LOG"; echo input >&3; "$@" | cat'))
     assert result.stdout == "input\n"
+
+
+def test_output_of_an_ancestor_is_input_if_no_stage_out_can_replace_it(store, log):
+    store.run_job(2, "--stage-in", log.parent, "/w", "--", "sh", "-c",
+                  'cat "$MAYFLY_ROOT/w/job.log"', command_prefix=wrap_in_shell(
+                      log, 'exec > "$LOG"; echo input; row=$("$@"); echo "read $row"'))
+    assert log.read_text() == "input\nread input\n"
+
+
+def test_stage_in_names_the_indirect_log_that_it_leaves_out(store, log):
+    result = store.run_job(2, "--stage-in", log.parent, "/w", "--stage-out", "/w", log.parent,
+                           "--", "true", command_prefix=wrap_in_shell(
+                               log, 'exec > "$LOG"; "$@" > /dev/null; echo output'))
+    assert result.stderr.count(f'the stage-in leaves out "{log}"') == 1
+
+
+def test_stage_out_command_skips_the_staged_in_version_of_its_log(store, log):
+    log.write_text("earlier run\n")
+    store.run_job(2, "--", "sh", "-ec", f"""{MAYFLY} stage-in {log.parent} /w
+        cp "$MAYFLY_ROOT/w/job.log" "$MAYFLY_ROOT/w/copy"
+        {{ {MAYFLY} stage-out /w {log.parent}; echo output; }} > {log}""")
+    assert log.read_text() == "output\n"
+    assert (log.parent / "copy").read_text() == "earlier run\n"
+
+
+@pytest.mark.parametrize("suffix, expected_code", [("", 0), ("x", 123)], ids=["prefix", "changed"])
+def test_stage_out_skips_only_a_prefix_of_the_log(store, log, suffix, expected_code):
+    script = f"""seq 20000; cp -r {log.parent} "$MAYFLY_ROOT/w"; echo output
+                 printf '{suffix}' >> "$MAYFLY_ROOT/w/job.log" """
+    with open(log, "a") as output:
+        store.run_job(2, "--stage-out", "/w", log.parent, "--", "sh", "-ec", script, stdout=output,
+                      expected_code=expected_code)
+    assert log.read_text().endswith("\n20000\noutput\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a log is known only if it is open at the start of the job")
+def test_stage_out_in_place_keeps_a_log_that_is_opened_for_each_line(store, log):
+    log.write_text("earlier\n")
+    script = f"""cat "$MAYFLY_ROOT/w/job.log" > /dev/null; echo output
+                 until grep -q output {log}; do sleep 0.01; done"""
+    with require_success():
+        store.run_job(2, "--stage-in", log.parent, "/w", "--stage-out", "/w", log.parent, "--",
+                      "sh", "-c", script, command_prefix=wrap_in_shell(
+                          log, '"$@" | while read -r line; do echo "$line" >> "$LOG"; done'))
+    assert log.read_text() == "earlier\noutput\n"
 
 
 # The orphan has no ancestor with the log, like a task on another host.
