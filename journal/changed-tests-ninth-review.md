@@ -1,6 +1,6 @@
 # Ninth review of changed tests
 
-A model that wrote none of the changes read every changed or new test from cd47aa63 to 1421690f. `tools/` only gained a
+A model that wrote none of the changes read every changed or new test from cd47aa63 to 016f1950. `tools/` only gained a
 function. Every verdict is model-labelled, and one that names no run comes from reading.
 [The eighth review](changed-tests-eighth-review.md) covers earlier changes.
 
@@ -49,3 +49,4 @@ Four new tests of the transport with real sockets passed 720 runs each at a load
 
 With descendants of the test run stopped at random for 1.5 s, those two files (three of the mappers' five cases) passed, and
 `test_slow_connection_does_not_shorten_the_lease` passed 12 runs. It timed out twice when its processes were stopped almost without a break.
+The case `fifo` of the first test in that table ignored the job's exit code, and now checks it.

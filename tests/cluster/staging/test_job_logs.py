@@ -32,7 +32,7 @@ def wrap_in_shell(log, script):
     'exec > "$LOG"; "$@" > /dev/null; echo output',
     f'exec 3> "$LOG"; {{ {WAIT_FOR_LOG}; "$@"; }} | cat >&3',
     f'F=${{LOG%/*}}.fifo; mkfifo "$F"; cat < "$F" > "$LOG" &'
-    f'{{ {WAIT_FOR_LOG}; "$@"; }} > "$F"; wait',
+    f'{{ {WAIT_FOR_LOG}; "$@"; }} > "$F" && wait',
 ], ids=["tee", "pipeline", "substitution", "batch_script", "descriptor", "fifo"])
 def test_stage_out_in_place_keeps_an_indirect_log(store, log, script):
     (log.parent / "input").write_text("input\n")
