@@ -348,6 +348,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A preloaded unlink in an unreachable directory gave `EIO` only after two timeouts](bugs/client-announced-call-waits-twice.md)
 - [A resumed job's shorter result was partial if a preloaded process had created it with `O_TRUNC` and renamed it](bugs/client-announced-create-loses-truncation.md)
 - [With `--write-behind`, an append succeeded after a deferred write had failed](bugs/client-append-after-failed-write.md)
+- [With `--write-behind`, reads and writes of one file deadlocked a node](bugs/client-write-behind-read-deadlock.md)
 - [The node's block cache counted as the memory of each worker](bugs/client-block-cache-counts-as-worker-memory.md)
 - [`mayfly_close` in a child closed an unrelated descriptor](bugs/client-c-api-closes-other-file.md)
 - [After `mayfly_close`, an idle child kept the file from being staged out](bugs/client-c-api-file-open-in-child.md)

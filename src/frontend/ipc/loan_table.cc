@@ -54,8 +54,7 @@ void LoanTable::expire_loans() {
       continue;
     }
     if (loan.remainder) suspension_.end_time = now + kSuspensionDuration;
-    loan.remainder.reset();
-    loan.credit = {};
+    loan.release_credit();
   }
 }
 

@@ -14,6 +14,12 @@ struct ReadLoan {
   uint64_t remainder_offset = 0;
   Credit credit;     ///< That of the read, so that the loans in progress fit into the pool.
   TimePoint expiry;  ///< Of `credit` and `remainder`.
+
+  /// Also drops `remainder`, whose memory the credit accounts for.
+  void release_credit() {
+    remainder.reset();
+    credit = {};
+  }
 };
 
 /// Returns how many bytes of `data` lie outside the shared pages.

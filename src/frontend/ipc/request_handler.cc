@@ -9,6 +9,9 @@
 namespace mayfly::ipc {
 namespace {
 
+/// A revalidation that takes longer may be waiting for deferred writes, which need credit.
+constexpr Duration kRevalidationCreditTimeout = 2ms;
+
 Task<Reply> refuse_request() { co_return Reply{kUseMount}; }
 
 std::optional<FileHandle> find_read_handle(const Context& context, const Request& request) {
@@ -63,6 +66,21 @@ std::optional<ReadResult> take_remainder(const Request& request, ReadLoan* loan)
   return std::move(previous.remainder);
 }
 
+Task<> revalidate_after_read(const Context& context, FileHandle handle, uint64_t end,
+                             ReadLoan* loan) {
+  Executor& executor = co_await CurrentExecutor();
+  std::optional<TimerId> timer;
+  if (loan != nullptr && context.file_system.has_write_behind() &&
+      !is_bug_planted("revalidation_keeps_credit")) {
+    timer = executor.start_timer(executor.get_time() + kRevalidationCreditTimeout, [&] {
+      timer.reset();
+      loan->release_credit();
+    });
+  }
+  co_await context.kernel_files.revalidate_after_read(handle, end);
+  if (timer) executor.cancel_timer(*timer);
+}
+
 Task<Reply> serve_read(const Context& context, Request request, std::span<std::byte> buffer,
                        ReadLoan* loan) {
   // During and after a change of a file of the read mount, the kernel's GETATTR must update its
@@ -93,8 +111,8 @@ Task<Reply> serve_read(const Context& context, Request request, std::span<std::b
   }
   const Reply reply = co_await deliver_data(*std::move(data), request, buffer, loan);
   if (request.handle != 0) {
-    co_await context.kernel_files.revalidate_after_read(
-        *handle, reply.length > 0 ? request.offset + reply.length : 0);
+    co_await revalidate_after_read(context, *handle,
+                                   reply.length > 0 ? request.offset + reply.length : 0, loan);
     context.cache.export_file(request.file);
   }
   if (needs_revalidation()) co_return Reply{kUseMount};

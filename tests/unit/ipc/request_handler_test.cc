@@ -4,11 +4,12 @@
 
 #include "fixture/test_cluster.h"
 #include "fs/cache/file_cache.h"
+#include "fs/io/write_behind.h"
 
 namespace mayfly::ipc {
 namespace {
 
-class OpenKernelFiles final : public KernelFiles {
+class OpenKernelFiles : public KernelFiles {
  public:
   bool may_be_mapped(FileId) const override { return false; }
   bool has_handle(FileId, FileHandle) const override { return true; }
@@ -106,6 +107,55 @@ TEST(PartialReplyTest, ReadWithoutSharedPagesIsFetchedOnce) {
   };
   EXPECT_EQ(count_fetches(), 1);
   EXPECT_GT(run_with_bug("remainder_is_read_again", count_fetches), 1);
+}
+
+/// Its revalidation waits for a deferred write, as that of a mount does if a process has written.
+struct WritingKernelFiles final : OpenKernelFiles {
+  explicit WritingKernelFiles(FileSystem& target) : file_system(target) {}
+
+  Task<> revalidate_after_read(FileHandle handle, uint64_t) override {
+    const std::array<std::byte, 1> bytes = {};
+    std::ignore = co_await file_system.write_file(handle, 0, bytes);
+    std::ignore = co_await file_system.flush_file(handle);
+    has_finished = true;
+  }
+
+  FileSystem& file_system;
+  bool has_finished = false;
+};
+
+TEST(PartialReplyTest, RevalidationLeavesTheCreditToDeferredWrites) {
+  const auto scenario = [] {
+    constexpr uint64_t kLength = 512 * kKiB;
+    ClusterOptions options = make_test_options();
+    options.budget.client_bytes = kLength;
+    TestCluster cluster(options);
+    const FileId file = cluster.add_file(make_contents(kLength)).id;
+    SimulatedNode& node = cluster.get_node(kClient);
+    const std::unique_ptr<FileSystem> file_system =
+        create_write_behind_file_system(node.get_executor(), node.get_file_system(), kMiB);
+    const FileHandle handle =
+        cluster.client.start_task(file_system->open_file(file, kWritable)).get().handle;
+    WritingKernelFiles kernel_files(*file_system);
+    const Context context{*file_system, node.get_stack().get_file_cache(),
+                          node.get_stack().get_prefetcher(), node.get_membership(), kernel_files};
+    constexpr uint32_t kBufferSize = 4096;
+    std::array<std::byte, kBufferSize> buffer = {};
+    ReadLoan loan;
+    const auto read_file = [&]() -> Task<Result<Reply>> {
+      const Request request{
+          .flags = kBufferSize, .file = file, .handle = handle.value, .length = kLength};
+      co_return co_await handle_request(context, request, buffer, nullptr, &loan);
+    };
+    const auto read = cluster.client.start_task(read_file());
+    cluster.run_for(1s);
+    const bool has_finished = kernel_files.has_finished;
+    loan.release_credit();
+    EXPECT_TRUE(read.get().is_partial);
+    return has_finished;
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("revalidation_keeps_credit", scenario));
 }
 
 }  // namespace

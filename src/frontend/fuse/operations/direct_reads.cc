@@ -57,6 +57,7 @@ Task<Result<ReadResult>> DirectReads::read_bytes(Caller caller, fuse_file_info i
   const bool may_drop_buffer = destination.is_unknown && page_cache_.may_be_mapped(file.id);
   bool needs_revalidation = false;
   if (!may_drop_buffer) {
+    if (file_system_.has_write_behind()) data.credit = {};  // The check awaits deferred writes.
     const uint64_t end = data.length > 0 ? offset + data.length : 0;
     needs_revalidation = co_await page_cache_.needs_revalidation_after_read(file.id, end);
   }

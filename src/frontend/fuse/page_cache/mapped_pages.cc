@@ -163,6 +163,7 @@ Task<Result<MappedPages::PageData>> MappedPages::read_pages(KernelFile file, uin
   if (!mapped) co_return data;
   KernelAttributes kernel = {.size = range.end};
   if (!is_within_size || !is_within_size()) {
+    if (file_system_.has_write_behind()) data.credit = {};  // The query can await deferred writes.
     CO_ASSIGN_OR_RETURN(kernel, co_await descriptors_.get_attributes(file.id));
   }
   if (mapped->handles.empty()) co_return data;

@@ -63,6 +63,7 @@ Task<Result<MappedPages::PageData>> PageCache::read_pages(KernelFile file, uint6
       cached->loaded_size = 0;
       pages_.invalidate_attributes(file.id);
     }
+    if (file_system_.has_write_behind()) data.credit = {};  // The query can await deferred writes.
     CO_ASSIGN_OR_RETURN(const KernelAttributes kernel,
                         co_await descriptors_.get_attributes(file.id));
     if (kernel.size <= end) co_return data;
