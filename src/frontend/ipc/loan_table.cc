@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include <spdlog/spdlog.h>
+
 #include "base/planted_bug.h"
 
 namespace mayfly::ipc {
@@ -13,6 +15,14 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRemainderTimeout = 1s;
 /// Remainders that expire hold the credit for at most a sixth of the time.
 constexpr Duration kSuspensionDuration = 5 * kRemainderTimeout;
+
+void suspend_remainders(RemainderSuspension& suspension, TimePoint now) {
+  if (std::exchange(suspension.end_time, now + kSuspensionDuration) != TimePoint::min()) return;
+  spdlog::info(
+      "a preloaded process has stalled during a large read, so reads without a free shared page "
+      "use FUSE for {} s; repetitions are not logged",
+      kSuspensionDuration / 1s);
+}
 
 }  // namespace
 
@@ -53,7 +63,7 @@ void LoanTable::expire_loans() {
       start_timer();
       continue;
     }
-    if (loan.remainder) suspension_.end_time = now + kSuspensionDuration;
+    if (loan.remainder) suspend_remainders(suspension_, now);
     loan.release_credit();
   }
 }

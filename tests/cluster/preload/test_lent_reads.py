@@ -11,7 +11,7 @@ import pytest
 
 from support.client import Client, call_concurrently
 from support.posix import KIB, MIB
-from support.system import PRELOAD_PREFIX
+from support.system import PRELOAD_PREFIX, wait_until
 
 pytestmark = pytest.mark.sanitizer
 
@@ -67,15 +67,13 @@ def test_large_reads_are_exact_on_each_node(start_store):
 
 
 def test_readers_outnumber_the_shared_pages(start_store):
-    def count_kernel_mebibytes():
-        store = start_store_with_file(start_store, "1200M")
-        with contextlib.ExitStack() as stack:
-            clients = [stack.enter_context(Client(store.mounts[0], PRELOAD_PREFIX))
-                       for _ in range(8)]
-            return sum(call_concurrently(clients, read_random_ranges, 15))
-
-    # After a client has stalled for 1 s, such reads rightly use the mount for a while.
-    assert any(count_kernel_mebibytes() == 0 for _ in range(4))
+    store = start_store_with_file(start_store, "1200M")
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(Client(store.mounts[0], PRELOAD_PREFIX)) for _ in range(8)]
+        kernel_mebibytes = sum(call_concurrently(clients, read_random_ranges, 15))
+    # Reads may use the mount only after the expiry of a remainder; see LoanTableTest.
+    wait_until(lambda: kernel_mebibytes == 0
+               or "has stalled during a large read" in store.read_logs())
 
 
 def test_stopped_readers_keep_their_bytes_and_block_no_other(start_store):
