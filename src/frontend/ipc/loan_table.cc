@@ -28,6 +28,7 @@ void suspend_remainders(RemainderSuspension& suspension, TimePoint now) {
 
 Reply LoanTable::add_loan(size_t index, ReadLoan loan, Reply reply) {
   if (!reply.is_lent && !reply.is_partial) return reply;
+  if (is_closed_) return Reply{kUseMount};
   const TimePoint now = executor_.get_time();
   if (reply.is_partial && now < suspension_.end_time &&
       !is_bug_planted("remainder_timeouts_add_up")) {
@@ -44,6 +45,7 @@ void LoanTable::end_loans(SlotMask slots) {
 }
 
 void LoanTable::close_table() {
+  is_closed_ = true;
   if (timer_) executor_.cancel_timer(*timer_);
   end_loans(~SlotMask{0});
 }

@@ -27,7 +27,7 @@ class LoanTable {
   ReadLoan take_loan(size_t index) { return std::exchange(loans_[index], {}); }
   void end_loans(SlotMask slots);
 
-  /// Ends all loans and cancels the timer.
+  /// Ends all loans and cancels the timer. `add_loan` then keeps no loan, and returns `kUseMount`.
   void close_table();
 
  private:
@@ -38,6 +38,7 @@ class LoanTable {
   RemainderSuspension& suspension_;
   std::array<ReadLoan, kSlotCount> loans_;
   std::optional<TimerId> timer_;
+  bool is_closed_ = false;
 };
 
 }  // namespace mayfly::ipc

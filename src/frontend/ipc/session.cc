@@ -140,11 +140,11 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
 }
 
 Task<> Session::end_session(std::shared_ptr<Session> self) {
+  header_.has_ended = 1;  // A client that has closed its socket may still be copying.
+  loans_.close_table();
   context_.prefetcher.remove_log(process_.id, header_.access_log);
   co_await context_.kernel_files.remove_mapped_files(process_.id, header_.mapped_files);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
-  header_.has_ended = 1;  // A client that has closed its socket may still be copying.
-  loans_.close_table();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }
 

@@ -52,6 +52,24 @@ Task<Result<Reply>> serve_second_read(Duration client_delay, Duration idle_time)
   co_return reply;
 }
 
+/// Returns the credit that remains acquired after a read of a client that has disconnected.
+Task<Result<uint64_t>> serve_disconnected_client() {
+  Executor& executor = co_await CurrentExecutor();
+  CreditPool pool(1);
+  RemainderSuspension suspension;
+  LoanTable loans(executor, suspension);
+  loans.close_table();
+  co_await serve_stopped_client(loans, pool);
+  const uint64_t acquired_amount = pool.get_acquired_amount();
+  loans.close_table();
+  co_return acquired_amount;
+}
+
+TEST(LoanTableTest, DisconnectedClientKeepsNoCredit) {
+  TestCluster cluster;
+  EXPECT_EQ(cluster.client.start_task(serve_disconnected_client()).get(), 0);
+}
+
 TEST(LoanTableTest, TimeoutsOfStoppedClientsDoNotAddUp) {
   const auto scenario = [] {
     TestCluster cluster;
