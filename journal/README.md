@@ -47,6 +47,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Core
 
 - [A chassis that spans two default failure domains can get both copies of a shard](bugs/core-chassis-straddles-default-blocks.md)
+- [Packet loss on all links can get healthy nodes evicted](bugs/core-common-loss-evicts.md)
 - [A store that is over 7/8 full keeps one copy of some shards after the loss of a default failure domain](bugs/core-domain-loss-exceeds-capacity.md)
 - [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
 - [A node with an MTU mismatch is evicted after about 21 s instead of 10 if it is sending a backlog](bugs/core-faulty-node-with-backlog-is-evicted-late.md)
@@ -55,6 +56,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
 - [Above 512 nodes, a silent death stalls the other nodes for more than 5 s](bugs/core-lease-stalls-large-stores.md)
 - [Calls to a shard whose holders are both silent each wait for a whole timeout](bugs/core-lost-shard-blocks-calls.md)
+- [A node with 20% packet loss is sometimes evicted after up to 19 s instead of 10](bugs/core-lossy-node-is-evicted-late.md)
 - [The main job has never passed on 1,000 nodes](bugs/core-main-job-fails-on-1000-machines.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [A shard with over 4,096 corrupt blocks keeps one copy while its other holder is silent](bugs/core-many-corrupt-blocks-delay-reprotection.md)
@@ -456,6 +458,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A create that spanned its node's eviction could return a descriptor of a freed file](bugs/core-create-across-eviction-gives-eio.md)
 - [With unequal disks, a dead node's capacity still raised the admission limit](bugs/core-dead-peer-raises-limit.md)
 - [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
+- [One link that passes heartbeats but no data is never repaired while other links have queues](bugs/core-blocked-link-needs-third-node.md)
 - [The echoes of all members displace the data of a slow node](bugs/core-echoes-flood-slow-node.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
 - [Suspected: an append whose reply an eviction loses is repeated after a hole was punched over it](bugs/core-erased-append-without-reply-is-repeated.md)

@@ -17,7 +17,10 @@ State: open
 - **Remains:** A node is still evicted if no voter hears it for a whole lease, as when each of its packets queues for 2 s.
   `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/unit/replication` shows that at 256 KiB/s.
   Another program's traffic that overflows a short queue still looks like a lossy link. That probably evicted the benchmark's coordinating
-  machine in [a run on 256 machines](../avoiding-slow-nodes.md#what-stands-in-the-way). Counting the interface's bytes as load is untried.
+  machine in [a run on 256 machines](../avoiding-slow-nodes.md#what-stands-in-the-way). In namespaces, 56 or 80 Mbit/s of UDP into a port of 50 Mbit/s with a queue
+  of 20 KiB got the node evicted within 15 s; without the datagrams it stayed. `test_foreign_traffic_evicts_nobody` is the expected failure.
+  Counting the interface's bytes as load was not built. A busy peer is excused for as long as it is busy, so a really lossy node
+  beside steady MPI traffic would never be evicted. The existing fault tests have no such traffic, and would not show that.
 - **Test:** In `tests/unit/membership`:
   `DataPathTest.LackOfProcessorTimeEvictsNobody`, `LossesOfTheMeasuringNodesAffectNoOtherNode`, `LateRenewalOfANodeThatOtherVotersHearEvictsNobody` and `SuspicionBudgetTest`.
 - **Cost:** A failed link to the leader stalls for 4 s instead of 2, up to 256 nodes. A loaded

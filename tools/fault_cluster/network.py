@@ -106,6 +106,12 @@ class Network:
                                   (self._bridge_namespace, f"port{rank}")]:
             namespace.run_script(["tc", "-batch", "-"], [f"qdisc replace dev {device} {queue}"])
 
+    def limit_switch_port(self, rank: int, megabits_per_second: int, queue_kib: int) -> None:
+        """Limits what `rank` receives, with a queue of `queue_kib` and tail drop."""
+        queue = f"root tbf rate {megabits_per_second}mbit burst 32kb limit {queue_kib}kb"
+        self._bridge_namespace.run_script(["tc", "-batch", "-"],
+                                          [f"qdisc replace dev port{rank} {queue}"])
+
     def _add_drop_rule(self, rank: int, condition: str) -> None:
         self._change_filter(rank, [
             "add table ip faults",

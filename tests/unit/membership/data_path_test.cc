@@ -141,6 +141,22 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("{}_rank{}", std::get<0>(info.param).name, std::get<1>(info.param));
     });
 
+// journal/bugs/core-lossy-node-is-evicted-late.md. About 2% of the seeds are late, and any change
+// of the timing selects others.
+TEST(ExpectedFailureTest, LossyNodeIsAlwaysEvictedInTime) {
+  bool is_evicted = true;
+  for (uint64_t seed = 1; is_evicted && seed <= 1000; ++seed) {
+    LoadedCluster cluster({.seed = seed, .completes_backfills = true});
+    cluster.start_client(kClient, kLeader);
+    cluster.start_client(kLeader, {6});
+    cluster.run_for(cluster.get_simulation().get_random_duration(1s, 2s));
+    cluster.get_network().set_link_faults(kLeader, {.packet_loss_probability = 0.2});
+    is_evicted = cluster.wait_for_eviction(kLeader, kMaxStall);
+    EXPECT_TRUE(is_evicted || cluster.wait_for_eviction(kLeader, 30s)) << "seed " << seed;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_evicted), "is_evicted");
+}
+
 /// Runs each test without a bug, and with the one that it must detect.
 void check_rule(std::string_view bug, const std::function<bool(LoadedCluster&)>& is_correct,
                 MembershipClusterOptions options = {}) {
@@ -564,6 +580,18 @@ TEST(DataPathTest, LoadOnAllLinksEvictsNobody) {
   });
 }
 
+// As when the store's own load overflows a short queue at every switch port.
+TEST(DataPathTest, LossOnAllLinksEvictsNobody) {
+  check_rule("common_loss_ignored", [](LoadedCluster& cluster) {
+    for (const NodeId node : cluster.get_running_nodes()) {
+      cluster.get_network().set_link_faults(node, {.packet_loss_probability = 0.04});
+    }
+    cluster.start_all_clients(kNonVoter);
+    cluster.run_for(60s);
+    return cluster.count_actions() == 0;
+  });
+}
+
 TEST(DataPathTest, NodeThatWasPausedUnderLoadOnAllLinksRejoins) {
   LoadedCluster cluster;
   for (const NodeId node : cluster.get_running_nodes()) {
@@ -604,6 +632,23 @@ TEST(DataPathTest, BadLinkIsFoundInANetworkWithAHighLatency) {
   cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
   cluster.start_client(kClient, kNonVoter);
   EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, kMaxStall));
+}
+
+// The latency is that of full queues. Every other node's path to the peer works.
+TEST(DataPathTest, SingleBlockedLinkIsFoundInANetworkWithAHighLatency) {
+  check_rule("blocked_link_needs_third_node", [](LoadedCluster& cluster) {
+    cluster.get_network().set_conditions({.minimum_latency = 20ms, .maximum_latency = 21ms});
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_large =
+          frame.channel == Channel::kData || frame.message_type == get_message_type<EchoRequest>();
+      return is_large && frame.source == kClient && frame.destination == kNonVoter
+                 ? FrameAction::kDrop
+                 : FrameAction::kDeliver;
+    });
+    cluster.start_client(kClient, kNonVoter);
+    EXPECT_TRUE(cluster.keeps_lease(kNonVoter, 18s));
+    return cluster.wait_for_eviction(kNonVoter, 17s);
+  });
 }
 
 void drop_renewals_to_leader(LoadedCluster& cluster, const std::set<NodeId>& senders) {

@@ -91,6 +91,18 @@ double get_common_loss_rate(std::span<const PathMeasurement> references) {
   return get_loss_rate(counts);
 }
 
+/// Returns whether most `references` have a loss rate comparable to that of `measurement`. A
+/// majority is needed, so that a second faulty node among them does not hide the first.
+bool has_common_loss(const PathMeasurement& measurement,
+                     std::span<const PathMeasurement> references) {
+  const double min_loss_rate =
+      std::max(kFailedLossRate / 2, get_loss_rate(measurement.counts) / kDegradedRatio);
+  const size_t lossy_count = std::ranges::count_if(references, [&](const PathMeasurement& series) {
+    return get_loss_rate(series.counts) >= min_loss_rate;
+  });
+  return 2 * lossy_count > references.size() && !is_bug_planted("common_loss_ignored");
+}
+
 }  // namespace
 
 size_t PathMonitor::Observations::count_load_replies(Duration max_round_trip) const {
@@ -262,6 +274,8 @@ Task<std::optional<PathMonitor::Verdict>> PathMonitor::judge_path(NodeId peer,
   }
   if (comparison == Comparison::kWorse || is_bug_planted("lossy_reporter_trusted"))
     co_return verdict;
+  if (is_blocked && get_common_loss_rate(observations->references) < kFailedLossRate / 2)
+    co_return co_await confirm_blocked_path(peer, verdict);
   co_return co_await confirm_verdict(peer, verdict);
 }
 
@@ -272,8 +286,9 @@ PathMonitor::Comparison PathMonitor::compare_with_references(
   const double common_loss_rate = get_common_loss_rate(references);
   spdlog::info("echoes to other nodes than {} took {} us; {:.1f}% were retransmitted", peer,
                reference / 1us, 100 * common_loss_rate);
-  const bool has_timeouts =
-      has_frequent_timeouts(measurement) && measurement.stall_count >= kMinStallCount;
+  const bool has_timeouts = has_frequent_timeouts(measurement) &&
+                            measurement.stall_count >= kMinStallCount &&
+                            !has_common_loss(measurement, references);
   const Duration round_trip =
       is_blocked ? measurement.silent_duration : measurement.get_mean_round_trip();
   if (!has_timeouts && round_trip < std::max(kSlowRoundTrip, kDegradedRatio * reference)) {
@@ -319,6 +334,14 @@ Task<std::optional<PathMonitor::Verdict>> PathMonitor::confirm_verdict(NodeId pe
   // The losses may have occurred on this node's own link.
   if (reply->is_usable && !is_bug_planted("slow_node_evicted")) verdict.has_failed = false;
   co_return verdict;
+}
+
+Task<std::optional<PathMonitor::Verdict>> PathMonitor::confirm_blocked_path(NodeId peer,
+                                                                            Verdict verdict) {
+  const std::optional<Verdict> confirmed = co_await confirm_verdict(peer, verdict);
+  if ((confirmed && confirmed->has_failed) || is_bug_planted("blocked_link_needs_third_node"))
+    co_return confirmed;
+  co_return Verdict{.has_failed = true, .may_be_saturated = true};
 }
 
 void PathMonitor::send_report(DegradedPathReport report) {

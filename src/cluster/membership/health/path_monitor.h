@@ -67,6 +67,9 @@ class PathMonitor {
   Task<> request_load(NodeId peer, std::shared_ptr<Observations> observations);
   /// Returns as much of `verdict` as another member's measurement of `peer` supports.
   Task<std::optional<Verdict>> confirm_verdict(NodeId peer, Verdict verdict);
+  /// As `confirm_verdict`, if no echo has returned. Another member cannot observe the fault of a
+  /// single link, so a verdict that it does not support counts once it has recurred.
+  Task<std::optional<Verdict>> confirm_blocked_path(NodeId peer, Verdict verdict);
   void send_report(DegradedPathReport report);
   Task<Result<PathVerificationRequest::Reply>> verify_path(PathVerificationRequest request);
 
