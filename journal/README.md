@@ -140,6 +140,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A call that hangs in the archive can change a directory's mtime or mode after the stage-out](bugs/staging-call-in-flight-changes-directory.md)
 - [The empty result of a worker that dies from `SIGPIPE` counts as closed](bugs/staging-empty-inherited-result-is-ok.md)
+- [A hung node keeps the permits of `--archive-concurrency`](bugs/staging-hung-node-keeps-permits.md)
 - [A stage-out in place keeps the files that the job has deleted](bugs/staging-in-place-keeps-deleted-files.md)
 - [A log or lock file is partial if a signal ends one of its holders](bugs/staging-pool-log-is-partial.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
@@ -898,6 +899,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [On NFS, a stage-in could read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
 - [A stage-in brought back files that the checkpoint had removed](bugs/staging-stage-in-restores-deleted-checkpoint-file.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
+- [Hedging turned a slow archive into `EIO`](bugs/staging-hedge-cancels-slow-read.md)
+- [Precopies kept an import from reading through another node](bugs/staging-precopies-prevent-hedging.md)
 - [A stage-in waited for a node whose archive calls hung](bugs/staging-stage-in-waits-for-hung-node.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
 - [A stage-out failed for an old copy of its log](bugs/staging-stage-out-fails-for-unchanged-log.md)

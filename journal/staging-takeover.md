@@ -43,10 +43,11 @@ answer. The timeout decides when that happens, and nothing about the result.
 |---|---|
 | 2 s without progress, while one archive call of the node is that old | A stage-in waits up to 1 s for a ctime to settle |
 | The wait must also equal the time that the attempt has worked | A hiccup of 2 s must not repeat a directory or a huge file that has run for minutes |
-| The 2 s double with each takeover of the same work | A file on tape waits everywhere. During a recall of 60 s it is opened at most 6 times |
+| Each takeover of the same work multiplies the 2 s by 64 | A file on tape waits everywhere, and a takeover loses the wait. Doubling [tripled the time](bugs/staging-hedge-cancels-slow-read.md) on a slow archive |
 | A directory moves only while it waits for its own listing | Otherwise it only waits for other nodes |
 
 An import needs no fence: the chunk's primary still stores it, and only reads through another node. Its data then crosses the network once more.
+The first read keeps running, and the first of the two that delivers cancels the other.
 
 **Running work of a stage-out keeps its 15 s.** A hung create or rename is inside the kernel, and no rule can stop it. It may leave a temporary file until it
 returns, and [change the directory's mtime](bugs/staging-call-in-flight-changes-directory.md). Taking over after 2 s would make that common for slow `fsync` calls.

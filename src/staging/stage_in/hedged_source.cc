@@ -65,8 +65,17 @@ struct SourceAttempt {
   bool is_cancelled = false;
   size_t running_handler_count = 0;
   uint64_t idle_poll_count = 0;
+  bool is_waiting_for_slot = false;
+  Credit remote_slot;
   Status handler_status;
-  Condition changed;
+  std::weak_ptr<SourceAttempt> competitor;  ///< The concurrent attempt of the same call.
+  std::shared_ptr<Condition> changed;       ///< Shared by all attempts of the call.
+
+  void cancel_delivery() {
+    is_cancelled = true;
+    remote_slot = {};
+    changed->notify_all();
+  }
 };
 
 using AttemptRef = std::shared_ptr<SourceAttempt>;
@@ -75,19 +84,46 @@ template <typename Argument>
 Task<Status> call_handler(AttemptRef attempt, const std::function<Task<Status>(Argument)>* handler,
                           Argument argument) {
   if (attempt->is_cancelled) co_return Error{ECANCELED};
+  // The competitor has delivered nothing since both exist, so none of its handlers is running.
+  if (const AttemptRef competitor = std::exchange(attempt->competitor, {}).lock())
+    competitor->cancel_delivery();
   ++attempt->running_handler_count;
   const Status status = co_await (*handler)(std::move(argument));
   if (!status) attempt->handler_status = status;
   attempt->idle_poll_count = 0;
-  if (--attempt->running_handler_count == 0 && attempt->is_cancelled) attempt->changed.notify_all();
+  if (--attempt->running_handler_count == 0 && attempt->is_cancelled)
+    attempt->changed->notify_all();
   co_return status;
 }
 
 template <typename Value>
-Task<> store_result(Task<Value> call, AttemptRef attempt,
-                    std::shared_ptr<std::optional<Value>> result) {
-  *result = co_await call;
-  attempt->changed.notify_all();
+struct AttemptWithResult : SourceAttempt {
+  std::optional<Value> result;
+
+  /// A peer's failure is no outcome: it may lack the mount.
+  bool has_outcome() const {
+    if (is_cancelled || !result) return false;
+    const int code = result->get_code();
+    return !peer || !handler_status || code == 0 || code == ENOENT || code == ENOTSUP ||
+           is_bug_planted("import_fails_with_peer");
+  }
+};
+
+template <typename Value>
+using AttemptList = std::vector<std::shared_ptr<AttemptWithResult<Value>>>;
+
+template <typename Value>
+Task<> store_result(Task<Value> call, std::shared_ptr<AttemptWithResult<Value>> attempt,
+                    CreditPool* remote_calls) {
+  if (attempt->peer) {
+    attempt->is_waiting_for_slot = true;
+    Credit slot = co_await remote_calls->acquire(1);
+    attempt->is_waiting_for_slot = false;
+    if (attempt->is_cancelled) co_return;
+    attempt->remote_slot = std::move(slot);
+  }
+  attempt->result = co_await call;
+  attempt->changed->notify_all();
 }
 
 class HedgedSource final : public ImportSource {
@@ -159,44 +195,104 @@ class HedgedSource final : public ImportSource {
   }
 
  private:
-  /// Repeats `start(attempt)` until one has an outcome. Each attempt may be idle for twice as long
-  /// as its predecessor. A peer's failure is no outcome: it may lack the mount.
+  /// Calls `start(attempt)` until an attempt has an outcome. An idle attempt keeps running beside a
+  /// hedge, and the first of the two that delivers cancels the other. Each attempt may be idle for
+  /// twice as long as its predecessor before a new hedge starts.
   template <typename Value, typename Start>
   Task<Value> run_attempts(Start start) {
     const std::shared_ptr<void> tick_token = takeover_.start_ticking();
-    std::optional<NodeId> peer = co_await find_peer_if_stalled();
-    for (uint32_t attempt_count = 0;; ++attempt_count) {
-      Credit remote_slot;
-      if (peer) remote_slot = co_await remote_calls_.acquire(1);
-      const auto attempt = std::make_shared<SourceAttempt>(std::exchange(peer, std::nullopt));
-      const auto result = std::make_shared<std::optional<Value>>();
-      environment_.executor.spawn(store_result(start(attempt), attempt, result));
-      const uint64_t max_poll_count = kMinIdlePollCount
-                                      << std::min(attempt_count, kMaxDoublingCount);
-      while (!*result && !peer) {
-        co_await attempt->changed.wait(environment_.executor.get_time() + kPollInterval);
-        if (*result || attempt->running_handler_count != 0 ||
-            ++attempt->idle_poll_count < max_poll_count)
-          continue;
-        peer = co_await find_peer_if_stalled();
-        if (attempt->peer) break;
+    const auto changed = std::make_shared<Condition>();
+    AttemptList<Value> attempts;  // At most 2, oldest first.
+    uint32_t attempt_count = 0;
+    const auto add_attempt = [&](std::optional<NodeId> peer) {
+      const auto attempt = std::make_shared<AttemptWithResult<Value>>();
+      attempt->peer = peer;
+      attempt->changed = changed;
+      if (attempts.size() == 2 ||
+          (!attempts.empty() && is_bug_planted("hedge_cancels_predecessor"))) {
+        attempts.back()->cancel_delivery();
+        attempts.pop_back();
       }
-      attempt->is_cancelled = true;
-      while (attempt->running_handler_count != 0) co_await attempt->changed.wait();
-      if (!attempt->handler_status) co_return attempt->handler_status.get_error();
-      if (!*result) continue;
-      const int code = (*result)->get_code();
-      if (!attempt->peer || code == 0 || code == ENOENT || code == ENOTSUP ||
-          is_bug_planted("import_fails_with_peer")) {
-        co_return std::move(**result);
+      if (!attempts.empty()) {
+        attempt->competitor = attempts.front();
+        attempts.front()->competitor = attempt;
       }
-      peer.reset();
+      attempts.push_back(attempt);
+      ++attempt_count;
+      environment_.executor.spawn(store_result<Value>(start(attempt), attempt, &remote_calls_));
+    };
+    const auto is_idle = [&] {
+      return attempts.back()->idle_poll_count >=
+                 kMinIdlePollCount << std::min(attempt_count - 1, kMaxDoublingCount) &&
+             std::ranges::none_of(attempts, [](const auto& attempt) {
+               return attempt->result || attempt->is_cancelled ||
+                      attempt->running_handler_count != 0;
+             });
+    };
+    is_overtaken_ = is_overtaken_ && takeover_.has_overdue_call();
+    std::optional<NodeId> first_peer;
+    if (takeover_.is_stalled() || is_overtaken_) first_peer = co_await find_peer();
+    add_attempt(first_peer);
+    while (true) {
+      std::optional<Value> outcome = co_await remove_ended_attempts<Value>(attempts);
+      if (outcome) co_return std::move(*outcome);
+      if (attempts.empty()) {
+        add_attempt(std::nullopt);
+      } else if (is_idle()) {
+        std::optional<NodeId> peer;
+        if (takeover_.has_overdue_call()) peer = co_await find_peer();
+        if (is_idle() && (peer || std::ranges::all_of(attempts, [](const auto& attempt) {
+                            return attempt->peer.has_value();
+                          }))) {
+          add_attempt(peer);
+        }
+      }
+      if (std::ranges::any_of(attempts, [](const auto& attempt) {
+            return attempt->result || attempt->is_cancelled;
+          })) {
+        continue;
+      }
+      co_await changed->wait(environment_.executor.get_time() + kPollInterval);
+      SourceAttempt& newest = *attempts.back();
+      if (newest.running_handler_count == 0 && !newest.is_waiting_for_slot)
+        ++newest.idle_poll_count;
     }
   }
 
+  /// Removes the attempts that have returned or are cancelled. Returns the outcome, if one has it.
+  template <typename Value>
+  Task<std::optional<Value>> remove_ended_attempts(AttemptList<Value>& attempts) {
+    for (size_t index = 0; index < attempts.size();) {
+      const auto attempt = attempts[index];
+      if (!attempt->result && !attempt->is_cancelled) {
+        ++index;
+        continue;
+      }
+      const bool has_outcome = attempt->has_outcome();
+      const auto oldest = attempts.front();
+      if (has_outcome) {
+        for (const auto& other : attempts) other->cancel_delivery();
+      }
+      if (!oldest->peer && !oldest->result && oldest->is_cancelled) is_overtaken_ = true;
+      attempt->cancel_delivery();
+      while (std::ranges::any_of(attempts, [](const auto& other) {
+        return other->is_cancelled && other->running_handler_count != 0;
+      })) {
+        co_await attempt->changed->wait();
+      }
+      if (!attempt->handler_status) {
+        for (const auto& other : attempts) other->cancel_delivery();
+        co_return Value(attempt->handler_status.get_error());
+      }
+      if (has_outcome) co_return std::move(attempt->result);
+      std::erase(attempts, attempt);
+      index = 0;
+    }
+    co_return std::nullopt;
+  }
+
   /// Thousands of calls may wait, so they share one query for each poll.
-  Task<std::optional<NodeId>> find_peer_if_stalled() {
-    if (!takeover_.is_stalled()) co_return std::nullopt;
+  Task<std::optional<NodeId>> find_peer() {
     const TimePoint now = environment_.executor.get_time();
     if (now >= next_query_time_) {
       next_query_time_ = now + kPollInterval / 2;
@@ -280,6 +376,7 @@ class HedgedSource final : public ImportSource {
   std::map<uint64_t, AttemptRef> remote_listings_;  ///< By `ListSourceDirectory::listing_id`.
   std::optional<NodeId> idle_node_;
   TimePoint next_query_time_;
+  bool is_overtaken_ = false;  ///< A peer has delivered before a local call, and one is overdue.
 };
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kTickInterval = 100ms;
 /// Longer than `ArchiveFile::get_settled_attributes` waits.
 constexpr uint64_t kMinStalledTickCount = 2s / kTickInterval;
+/// Work that is overdue on a second node probably waits on every node, and each takeover loses it.
+constexpr uint32_t kDoublingsPerTakeover = 6;
 constexpr uint32_t kMaxDoublingCount = 20;
 constexpr Duration kQueryTimeout = 500ms;
 
@@ -33,6 +35,11 @@ std::shared_ptr<void> TakeoverPlanner::start_ticking() {
 
 bool TakeoverPlanner::is_stalled() const { return stalled_tick_count_ >= kMinStalledTickCount; }
 
+bool TakeoverPlanner::has_overdue_call() const {
+  if (is_bug_planted("finished_call_prevents_hedge")) return is_stalled();
+  return oldest_call_tick_count_ >= kMinStalledTickCount;
+}
+
 void TakeoverPlanner::record_start(Attempt& attempt) const {
   TakeoverState& state = attempt.get_takeover_state();
   state.start_tick = state.progress_tick = tick_count_;
@@ -46,8 +53,9 @@ bool TakeoverPlanner::check_overdue(Attempt& attempt) const {
   const uint64_t lost_tick_count =
       std::min(tick_count_ - state.progress_tick, oldest_call_tick_count_);
   if (!attempt.check_active()) return lost_tick_count >= kMinStalledTickCount;
-  const uint32_t doubling_count =
-      is_bug_planted("takeover_timeout_is_constant") ? 0 : state.earlier_takeover_count;
+  const uint32_t doubling_count = is_bug_planted("takeover_timeout_is_constant")
+                                      ? 0
+                                      : state.earlier_takeover_count * kDoublingsPerTakeover;
   return lost_tick_count >= state.progress_tick - state.start_tick &&
          lost_tick_count >= kMinStalledTickCount << std::min(doubling_count, kMaxDoublingCount);
 }

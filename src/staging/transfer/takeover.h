@@ -24,11 +24,14 @@ class TakeoverPlanner {
   /// Returns whether calls of the archive are running, and none has returned for 2 s.
   bool is_stalled() const;
 
+  /// Returns whether one call of the archive has been the oldest running one for 2 s.
+  bool has_overdue_call() const;
+
   /// Records that `attempt` begins its work now.
   void record_start(Attempt& attempt) const;
 
   /// Samples the progress of `attempt`. Returns whether it has made none, while one archive call of
-  /// the node was running, for 2 s times two to the power of the number of its earlier takeovers.
+  /// the node was running, for 2 s times 64 to the power of the number of its earlier takeovers.
   /// So a file that waits on every node, such as one on tape, moves only a few times. An active
   /// attempt must also have waited for as long as it has worked, which a repetition would lose.
   bool check_overdue(Attempt& attempt) const;

@@ -251,6 +251,82 @@ TEST(TakeoverTest, FileThatWaitsOnEveryNodeMovesOnlyAFewTimes) {
   });
 }
 
+/// Adds /slow/file, each open of which takes 40 s.
+void add_slow_file(StagingCluster& cluster) {
+  cluster.get_archive().add_tree("/slow", {{"file", cluster.make_random_file(1000)}});
+  delay_calls(cluster, [](const Operation& operation) -> Duration {
+    return operation.name == "open" && operation.path == "/slow/file" ? 40s : 0s;
+  });
+}
+
+/// Returns the simulated duration of an import of `archive_directory`.
+Duration measure_import(StagingCluster& cluster, const std::string& archive_directory) {
+  const TimePoint start_time = cluster.get_simulation().get_time();
+  OverlappedStageIn stage_in(cluster.make_connector(),
+                             {{Direction::kStageIn, archive_directory, "/data"}},
+                             cluster.make_client_options());
+  EXPECT_TRUE(check_success(stage_in.begin_imports()));
+  EXPECT_TRUE(check_success(stage_in.wait_for_imports()));
+  return cluster.get_simulation().get_time() - start_time;
+}
+
+TEST(TakeoverTest, HedgesDoNotDelayAnImportThatIsSlowOnEveryNode) {
+  expect_rule_is_needed("hedge_cancels_predecessor", [] {
+    StagingCluster cluster(8);
+    add_slow_file(cluster);
+    const Duration duration = measure_import(cluster, "/slow");
+    EXPECT_TRUE(compare_trees(cluster.read_store(), cluster.get_archive().get_tree("/slow")));
+    return testing::AssertionResult(duration < 45s);
+  });
+}
+
+TEST(TakeoverTest, StageInThatIsSlowOnEveryNodeIsRepeatedOnce) {
+  StagingCluster cluster(8);
+  add_slow_file(cluster);
+  const TimePoint start_time = cluster.get_simulation().get_time();
+  EXPECT_TRUE(cluster.run_transfer({Direction::kStageIn, "/slow", "/data"}));
+  EXPECT_LT(cluster.get_simulation().get_time() - start_time, 45s);
+}
+
+TEST(TakeoverTest, ImportIsHedgedWhileOtherCallsOfTheNodeReturn) {
+  expect_rule_is_needed("finished_call_prevents_hedge", [] {
+    StagingCluster cluster;
+    Tree tree;
+    for (size_t index = 0; index < 2000; ++index)
+      tree[fmt::format("{:04}", index)] = cluster.make_random_file(10);
+    cluster.get_archive().add_tree("/files", tree);
+    // The node's first lookup hangs, and its other lookups return at intervals of 100 ms.
+    std::string hung_path;
+    TimePoint hang_time;
+    TimePoint repeat_time = TimePoint::max();
+    TimePoint return_time = cluster.get_simulation().get_time();
+    delay_calls(cluster, [&](const Operation& operation) -> Duration {
+      if (operation.name != "lstat" || !operation.path.starts_with("/files/")) return 0s;
+      const TimePoint now = cluster.get_simulation().get_time();
+      if (operation.path == hung_path) repeat_time = std::min(repeat_time, now);
+      if (cluster.get_calling_node() != kLateNode) return 0s;
+      if (hung_path.empty()) {
+        hung_path = operation.path;
+        hang_time = now;
+        return kHangDuration;
+      }
+      return_time = std::max(return_time, now) + 100ms;
+      return return_time - now;
+    });
+    measure_import(cluster, "/files");
+    return testing::AssertionResult(repeat_time < hang_time + 10s);
+  });
+}
+
+// An expected failure: see journal/bugs/staging-hung-node-keeps-permits.md.
+TEST(TakeoverTest, HungNodeBlocksAnImportWithAConcurrencyLimit) {
+  StagingCluster cluster(4, 1, {.concurrency = 1});
+  delay_calls(cluster, [&](const Operation& operation) {
+    return cluster.get_calling_node() == kLateNode && operation.name == "read" ? 40s : 0s;
+  });
+  EXPECT_GE(measure_import(cluster, "/input"), 40s) << "the bug is fixed: invert this comparison";
+}
+
 /// A store with 20 directories of 8 files, in which each call of `kLateNode` takes 200 ms longer.
 class SlowNodeCluster : public StagingCluster {
  public:
