@@ -4,6 +4,9 @@ import contextlib
 import mmap
 import os
 import random
+import re
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +18,8 @@ FILE_SIZE = 5 * MIB
 WRITER_COUNT = 3
 READER_COUNT = 12
 ROUND_COUNT = 25
+LARGE_FILE_MIB = 96
+READER_THREAD_COUNT = 64
 
 
 def access_file(client_index, uses_mapping):
@@ -44,3 +49,29 @@ def test_reads_and_deferred_writes_of_one_file_finish(start_store, memory, prefi
         clients = [stack.enter_context(Client(store.mounts[0], prefix))
                    for _ in range(WRITER_COUNT + READER_COUNT)]
         call_concurrently(clients, access_file, uses_mapping)
+
+
+def access_large_file(client_index):
+    def access_blocks(thread_index):
+        generator = random.Random(client_index * READER_THREAD_COUNT + thread_index)
+        with open("file", "r+b" if thread_index == 0 else "rb", 0) as file:
+            for _ in range(40 if thread_index == 0 else 6):
+                offset = generator.randrange(LARGE_FILE_MIB) * MIB
+                if thread_index == 0:
+                    os.pwrite(file.fileno(), b"x" * MIB, offset)
+                else:
+                    assert os.pread(file.fileno(), MIB, offset).count(b"x") == MIB
+
+    with open("file", "r+b"), ThreadPoolExecutor(READER_THREAD_COUNT) as pool:
+        list(pool.map(access_blocks, range(READER_THREAD_COUNT)))
+
+
+def test_reads_that_wait_for_deferred_writes_stay_within_memory(start_store):
+    memory_bytes = 256 * MIB
+    store = start_store(3, "--memory", memory_bytes, "--write-behind")
+    (store.mounts[0] / "file").write_bytes(b"x" * LARGE_FILE_MIB * MIB)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(Client(store.mounts[0])) for _ in range(READER_COUNT)]
+        call_concurrently(clients, access_large_file)
+    status = Path(f"/proc/{store.get_node(0)['pid']}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 <= memory_bytes

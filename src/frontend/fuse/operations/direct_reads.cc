@@ -47,6 +47,9 @@ Task<Result<ReadResult>> DirectReads::read_bytes(Caller caller, fuse_file_info i
   // Linux 6.6 does this itself.
   if (!files_.uses_direct_reads())
     CO_RETURN_IF_ERROR(co_await page_cache_.write_back_range(source));
+  Credit write_behind_credit;
+  if (file_system_.has_write_behind() && page_cache_.has_writable_handle(file.id))
+    write_behind_credit = co_await write_behind_read_memory_.acquire(length);
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await file_system_.read_file(file.handle, offset, length));
   if (page_cache_.is_catching_up()) {
@@ -65,6 +68,7 @@ Task<Result<ReadResult>> DirectReads::read_bytes(Caller caller, fuse_file_info i
     data.credit = {};  // The revalidation reads too.
     std::ignore = co_await files_.get_open_file_attributes(caller, info);
   }
+  write_behind_credit = {};
   if (destination.is_unknown && may_miss_bytes(destination, earliest_pin_time))
     co_return Error{EINTR};
   if (!destination.mapped_buffers.empty()) data.credit = {};  // Writebacks need it.

@@ -17,13 +17,15 @@ namespace mayfly {
 class DirectReads {
  public:
   DirectReads(ThreadedExecutor& executor, FileSystem& file_system, FileOperations& files,
-              PageCache& page_cache, Notifier& notifier, CallerInspector& inspector)
+              PageCache& page_cache, Notifier& notifier, CallerInspector& inspector,
+              uint64_t memory_bytes)
       : executor_(executor),
         file_system_(file_system),
         files_(files),
         page_cache_(page_cache),
         notifier_(notifier),
-        inspector_(inspector) {}
+        inspector_(inspector),
+        write_behind_read_memory_(memory_bytes) {}
 
   void set_mount_device(dev_t device) { mount_device_ = device; }
 
@@ -48,6 +50,9 @@ class DirectReads {
   PageCache& page_cache_;
   Notifier& notifier_;
   CallerInspector& inspector_;
+  /// Bounds the data of the reads that may wait for deferred writes, which need the credit of
+  /// `ReadResult` but none of this pool.
+  CreditPool write_behind_read_memory_;
   absl::flat_hash_map<pid_t, TimePoint> last_read_times_;
   std::atomic<dev_t> mount_device_ = 0;
 };

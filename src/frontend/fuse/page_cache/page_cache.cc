@@ -295,6 +295,11 @@ Task<Status> PageCache::take_writeback_error(KernelFile file) {
   co_return status;
 }
 
+bool PageCache::has_writable_handle(FileId file) const {
+  const FilePointer cached = find_file(file);
+  return cached && std::ranges::any_of(cached->handles, &KernelFile::is_writable);
+}
+
 Task<bool> PageCache::needs_revalidation_after_read(FileId file, uint64_t end) {
   const FilePointer cached = files_.at(file);
   if (cached->has_pages || end > cached->validated.size) co_return true;

@@ -69,6 +69,7 @@ class PageCache {
   void drop_closed_file(FileId file);
 
   bool is_file_open(FileId file) const;
+  bool has_writable_handle(FileId file) const;
   bool may_be_mapped(FileId file) const {
     return mapped_pages_.get_mappable_files().contains(file);
   }
