@@ -146,6 +146,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [The merge of a large report cannot be cancelled](bugs/staging-report-merge-cannot-be-cancelled.md)
 - [A stage-out in place replaces a log that a driver program or another host writes](bugs/staging-stage-out-replaces-relayed-log.md)
+- [A stage-out failed for an old copy of its log](bugs/staging-stage-out-fails-for-unchanged-log.md)
+- [A growing log of `tee` in an input directory fails the stage-in](bugs/staging-growing-log-fails-stage-in.md)
 - [A write through an input symlink that leaves the staged tree changes the archive's file](bugs/staging-symlink-changes-archive.md)
 
 ## Fixed bugs
@@ -438,6 +440,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An open with `O_TRUNC` beside a write through shared memory left the kernel's size at 0](bugs/client-truncating-open-leaves-kernel-size-zero.md)
 - [A preloaded append of 1 MiB from one unaligned buffer was torn](bugs/client-unaligned-append-torn.md)
 - [A terminated reader was blamed for the stores of its earlier, unmapped mapping](bugs/client-unmapped-stores-are-partial.md)
+- [A parent's earlier mappings of other files hid a killed mapper](bugs/client-earlier-mappings-hide-killed-mapper.md)
 - [After `ENOSPC`, a preloaded write could store bytes beyond the count that it returned](bugs/client-write-beyond-count.md)
 
 ### Core
@@ -903,7 +906,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Precopies kept an import from reading through another node](bugs/staging-precopies-prevent-hedging.md)
 - [A stage-in waited for a node whose archive calls hung](bugs/staging-stage-in-waits-for-hung-node.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
-- [A stage-out failed for an old copy of its log](bugs/staging-stage-out-fails-for-unchanged-log.md)
+- [A stage-out silently skipped an input that had been given the name of the log](bugs/staging-renamed-input-is-skipped-as-log.md)
 - [A stage-out in place replaced the job's own log](bugs/staging-stage-out-replaces-job-log.md)
 - [A stage-out in place replaced a log behind a FIFO or an inherited descriptor](bugs/staging-stage-out-replaces-log-behind-fifo.md)
 - [A stage-out in place replaced a log that `tee` or the batch script wrote](bugs/staging-stage-out-replaces-piped-log.md)

@@ -58,11 +58,7 @@ std::span<MappingReport> get_reports() { return std::span(reports).first(report_
 void report_inherited_mappings() {
   for (const MappingReport& report : get_reports()) {
     ipc::MappedFileTable* const table = report.end != 0 ? report.table.load() : nullptr;
-    if (table == nullptr) continue;
-    const uint64_t file = decode_inode_number(report.inode).value;
-    uint64_t earlier_file = 0;
-    if (!table->inherited_file.compare_exchange_strong(earlier_file, file) && earlier_file != file)
-      table->inherited_file = ipc::MappedFileTable::kSeveralFiles;
+    if (table != nullptr) table->inherited_file = decode_inode_number(report.inode).value;
   }
 }
 

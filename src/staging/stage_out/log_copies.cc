@@ -1,6 +1,5 @@
 #include "staging/stage_out/log_copies.h"
 
-#include "metadata/protocol/restore_messages.h"
 #include "staging/archive/lazy_archive_file.h"
 #include "staging/transfer/copier.h"
 
@@ -36,11 +35,6 @@ Task<bool> is_stale_log_copy(WorkerContext& context, const Attempt& attempt, Fil
                              std::string archive_path) {
   FileSystem& file_system = context.environment.file_system;
   const auto examine_copy = [&](const OpenedFile& copy) -> Task<Result<bool>> {
-    const Attributes& attributes = copy.attributes;
-    // Only a stage-in gives the first version of an inode an mtime of its own.
-    if (attributes.version == kImportedVersion && attributes.mtime_ns != attributes.ctime_ns &&
-        !attributes.has_writer)
-      co_return true;
     const auto compare_log = [&](LazyArchiveFile& log) {
       return is_prefix_of_log(context, attempt, copy, log);
     };

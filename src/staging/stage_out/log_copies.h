@@ -4,9 +4,8 @@
 
 namespace mayfly::staging {
 
-/// Returns whether the store's `file`, which has the path of the log `archive_path`, holds nothing
-/// that the job has produced: it is unchanged since a stage-in created it with one mutation, or its
-/// bytes are a prefix of the log. Returns false after any error.
+/// Returns whether the store's `file`, which has the path of the log `archive_path`, is a prefix of
+/// that log. Returns false after any error.
 Task<bool> is_stale_log_copy(WorkerContext& context, const Attempt& attempt, FileId file,
                              std::string archive_path);
 

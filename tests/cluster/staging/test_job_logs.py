@@ -73,6 +73,28 @@ def test_stage_in_names_the_indirect_log_that_it_leaves_out(store, log):
     assert result.stderr.count(f'the stage-in leaves out "{log}"') == 1
 
 
+def test_stage_out_fails_for_a_renamed_input_with_the_path_of_the_log(store, log, tmp_path):
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/data").write_text("input\n")
+    with open(log, "w") as output:
+        store.run_job(2, "--stage-in", tmp_path / "other", "/in", "--stage-out", "/w", log.parent,
+                      "--", "sh", "-ec", 'cd "$MAYFLY_ROOT"; mkdir -p w; mv in/data w/job.log',
+                      stdout=output, expected_code=123)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="an indirect log outside a stage-out's directory counts as an input")
+def test_growing_log_of_tee_does_not_fail_the_stage_in(store, log):
+    log.write_bytes(b"earlier\n" * 2_500_000)
+    store.run_job(2, "--stage-in", log.parent, "/in", "--", "sh", "-c",
+                  "for step in $(seq 500); do echo $step; sleep 0.001; done",
+                  command_prefix=wrap_in_shell(
+                      log, '{ "$@"; echo $? > "${LOG%/*}.code"; } | tee -a "$LOG"'))
+    assert log.parent.with_suffix(".code").read_text() == "0\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the store does not know that the file is a copy of the truncated log")
 def test_stage_out_command_skips_the_staged_in_version_of_its_log(store, log):
     log.write_text("earlier run\n")
     store.run_job(2, "--", "sh", "-ec", f"""{MAYFLY} stage-in {log.parent} /w

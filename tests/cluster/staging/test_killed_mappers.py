@@ -89,7 +89,18 @@ def write_through_inherited_mapping(_):
     os.write(unmapped[1], b"x")
     os.waitpid(child, 0)
 
+def fork_with_other_mappings():
+    descriptors = [os.open(f"{path}.{index}", os.O_RDWR | os.O_CREAT) for index in range(2)]
+    addresses = [map_file(descriptor) for descriptor in descriptors]
+    os.waitpid(start_child(lambda: None), 0)
+    for index, address in enumerate(addresses):
+        unmap_pages(address, 0, 1, 2, 3)
+        os.unlink(f"{path}.{index}")
+
 PARTIAL = {
+    "child_after_other_mappings": lambda: (fork_with_other_mappings(), run_in_child(
+        lambda descriptor: (store_bytes(map_file(descriptor, keeps_descriptor=True)),
+                            kill_process()))),
     "second_mapping": lambda: (store_bytes(map_file()), map_file(), kill_process()),
     "next_window": lambda: (address := store_bytes(map_file()), map_file(),
                             unmap_pages(address, 0, 1, 2, 3), kill_process()),

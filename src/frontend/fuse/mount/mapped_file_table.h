@@ -17,7 +17,6 @@ namespace mayfly::ipc {
 /// memory is an empty table.
 struct MappedFileTable {
   static constexpr size_t kCapacity = 48;
-  static constexpr uint64_t kSeveralFiles = UINT64_MAX;
 
   bool contains(FileId file) const {
     return std::ranges::any_of(files, [file](const auto& entry) { return entry == file.value; });
@@ -36,15 +35,13 @@ struct MappedFileTable {
   bool has_writeback(FileId file) const { return (written_back_entries & find_entries(file)) != 0; }
 
   /// Returns whether a child of `fork` may have inherited a mapping of `file`, which no table
-  /// lists.
-  bool may_be_inherited(FileId file) const {
-    return inherited_file == file.value || inherited_file == kSeveralFiles;
-  }
+  /// lists. Only one such file is known, so another's terminated reader can count as its writer.
+  bool may_be_inherited(FileId file) const { return inherited_file == file.value; }
 
   std::array<std::atomic<uint64_t>, kCapacity> files;
   /// The daemon sets the bits. The client gives a new entry the bit of its file's other entries.
   mutable std::atomic<uint64_t> written_back_entries;
-  std::atomic<uint64_t> inherited_file;  ///< The entry at any `fork`, 0 or `kSeveralFiles`.
+  std::atomic<uint64_t> inherited_file;  ///< The last entry at a `fork`, or 0.
   std::atomic<uint8_t> is_ending;        ///< The client exits, or calls `execve`.
 };
 
