@@ -89,7 +89,7 @@ Piece& wait_for_piece(Connection& connection, std::span<Piece> pieces, bool acce
     slots |= ipc::SlotMask{1} << piece.call.get_slot_index();
     if (first == nullptr || piece.request.offset < first->request.offset) first = &piece;
   }
-  if (!accepts_any || std::popcount(slots) <= 1) return *first;
+  if (!accepts_any || (slots & (slots - 1)) == 0) return *first;
   slots = connection.wait_for_completion(slots, first->call.get_slot_index());
   const auto completed = std::ranges::find_if(pieces, [&](const Piece& piece) {
     return piece.call && (slots >> piece.call.get_slot_index() & 1) != 0;
