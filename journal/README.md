@@ -48,6 +48,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [A chassis that spans two default failure domains can get both copies of a shard](bugs/core-chassis-straddles-default-blocks.md)
 - [Packet loss on all links can get healthy nodes evicted](bugs/core-common-loss-evicts.md)
+- [A single lossy link causes no eviction in a congested network](bugs/core-lossy-link-needs-third-node.md)
 - [A store that is over 7/8 full keeps one copy of some shards after the loss of a default failure domain](bugs/core-domain-loss-exceeds-capacity.md)
 - [A former sole survivor that is evicted at once loses a file that another node unlinks](bugs/core-evicted-survivor-loses-unlinked-file.md)
 - [A node with an MTU mismatch is evicted after about 21 s instead of 10 if it is sending a backlog](bugs/core-faulty-node-with-backlog-is-evicted-late.md)
@@ -1082,6 +1083,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Staging in `mayfly status`](staging-status.md)
 - [Idle nodes take over staging work](staging-takeover.md)
 - [Tests that failed if a process stalled](stalled-tests.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [Staging: a tree of calls with revocation](staging.md)
 - [Daemons without processor time](starved-daemons.md)
 - [What a node keeps for each of 1,000 peers](state-for-each-peer.md)
