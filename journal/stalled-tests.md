@@ -39,3 +39,10 @@ Most of these test a timeout of the product, so a longer stall changes the right
 | Any test that counts requests or evictions | A daemon may stall for less than its lease of 2 s |
 
 Accepting either outcome after a measured stall was rejected: a bug that makes a call wait for the timeout would pass.
+
+## A second fault that came after the backfill
+
+`test_second_fault_during_backfill` failed once with the state `degraded`. It waited for 10 operations of rank 0 before its second fault, while a limited link
+made the backfill last 5 to 11 s. That wait usually takes under 1 s. It took about 8 s in the failed run, and in one of four runs of `cd47aa63`, so the backfill could end first. Probably
+the rank's workers wait for the limited link; that is not traced. The test now waits for 20 operations of any rank without a fault. With 10, that took 0.1 to 0.5 s in 20 runs, in none of
+which rank 0 stalled.

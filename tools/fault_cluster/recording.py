@@ -50,6 +50,12 @@ class Recording:
                                 or self._recorders[rank].poll() is not None),
                        f"rank {rank} has logged {target} operations in {self.log_directory}")
 
+    def wait_for_any_progress(self, ranks: Collection[int], operation_count: int) -> None:
+        """Waits for that many more operations on one of `ranks`."""
+        targets = {rank: self._count_operations(rank) + operation_count for rank in ranks}
+        wait_until(lambda: any(self._count_operations(rank) >= targets[rank] for rank in ranks),
+                   f"one of ranks {ranks} has logged {operation_count} more operations")
+
     def wait_for_exit(self) -> None:
         for recorder in self._recorders.values():
             recorder.wait(TIMEOUT_SECONDS)

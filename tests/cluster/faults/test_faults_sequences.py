@@ -80,8 +80,9 @@ def test_second_fault_during_backfill(start_cluster, first_fault, second_fault):
     with cluster.network.limit_send_rate(6, megabits_per_second=50):  # Prolongs its backfill.
         first_fault(cluster, 2)
         cluster.wait_until_evicted([2])
-        # The new backups then hold writes that rank 2 lacks.
-        recording.wait_for_progress([0], operation_count=10)
+        # The new backups then hold writes that rank 2 lacks. A given rank's workers can wait
+        # for the limited link until the backfill has ended.
+        recording.wait_for_any_progress([0, 1, 3, 4, 5, 7], operation_count=20)
         second_fault(cluster, 6)
     cluster.wait_until_evicted([2, 6])
     assert cluster.get_status()["state"] == "unavailable"
